@@ -72,6 +72,7 @@ final class GrowthDriver {
   }
 
   private final MetadataCatalog catalog;
+  private final ReplicatedLog log;
   private final Proposer proposer;
   private final Clock clock;
   private final GroupReports reports;
@@ -92,6 +93,7 @@ final class GrowthDriver {
 
   GrowthDriver(MetadataCatalog catalog, ReplicatedLog log, Proposer proposer, Clock clock) {
     this.catalog = catalog;
+    this.log = log;
     this.proposer = proposer;
     this.clock = clock;
     reports = new GroupReports(clock);
@@ -227,8 +229,11 @@ final class GrowthDriver {
                 groupId,
                 Cause.CONTROLLER_MEMBER,
                 "",
-                "node %d leaves the controller once the others of %s have caught up"
-                    .formatted(nodeId, catalog.getMetadata().getControllerNodeIds())));
+                "node %d leaves the controller once three nodes of active groups run a release with its format version %d, and have caught up; its nodes are %s"
+                    .formatted(
+                        nodeId,
+                        log.getFormatVersion(),
+                        catalog.getMetadata().getControllerNodeIds())));
       }
     }
     waits.addAll(reports.listWaits(groupId));

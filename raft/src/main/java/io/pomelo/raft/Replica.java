@@ -390,7 +390,8 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
         node.getWitnessedCommits().isMissingFrom(replicated)
             ? node.getWitnessedCommits().describeMissingCommit()
             : "",
-        !replicated.equals(last));
+        !replicated.equals(last),
+        getFormatVersion());
   }
 
   public ApplyPause getApplyPause() {

@@ -31,7 +31,7 @@ final class ControllerHost {
   private final int nodeId;
   private final Supplier<Topology> topology;
   private final Clock clock;
-  private final NodeZones zones;
+  private final NodeSurvey survey;
   private final NodeRequestSender requestSender;
   private final ReplicaOpener opener;
   private @Nullable Replica<Controller> replica;
@@ -39,7 +39,6 @@ final class ControllerHost {
 
   ControllerHost(
       int nodeId,
-      String zone,
       Supplier<Topology> topology,
       Clock clock,
       NodeRequestSender requestSender,
@@ -48,7 +47,7 @@ final class ControllerHost {
     this.nodeId = nodeId;
     this.topology = topology;
     this.clock = clock;
-    zones = new NodeZones(requestSender, zone);
+    survey = new NodeSurvey(requestSender);
     this.requestSender = requestSender;
     this.opener = opener;
     replica = existingReplica;
@@ -79,7 +78,9 @@ final class ControllerHost {
     }
     if (replica.isLeader()) {
       replica.getStateMachine().recoverMetadata(requestSender, topology.get());
-      ControllerMembership.reconcileMembers(replica, zones);
+      ControllerMembership.reconcileMembers(replica, survey);
+    } else {
+      survey.discardAnswers();
     }
     return false;
   }

@@ -8,9 +8,10 @@ import io.pomelo.raft.Replica;
 import io.pomelo.raft.config.Membership;
 import io.pomelo.server.admin.ControllerPlacement;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,7 +25,7 @@ final class ControllerMembership {
   private ControllerMembership() {}
 
   /** Takes the next step, if there is one. Call it regularly on the leader. */
-  static void reconcileMembers(Replica<Controller> leader, NodeZones zones) {
+  static void reconcileMembers(Replica<Controller> leader, NodeSurvey survey) {
     Controller controller = leader.getStateMachine();
     Topology topology = controller.getMetadata().getTopology();
     Set<Integer> activeGroupIds =
@@ -35,23 +36,37 @@ final class ControllerMembership {
     List<NodeMetadata> candidates =
         topology.nodes().stream().filter(node -> activeGroupIds.contains(node.groupId())).toList();
     List<Integer> listedIds = topology.controllerNodeIds();
-    // A removal that was cancelled midway leaves a surplus member.
-    List<NodeMetadata> keptNodes =
-        candidates.stream()
-            .filter(node -> listedIds.contains(node.nodeId()))
-            .limit(ControllerPlacement.MEMBER_COUNT)
-            .toList();
-    Optional<Map<Integer, String>> zonesByNodeId =
-        keptNodes.size() < ControllerPlacement.MEMBER_COUNT
-            ? zones.findZones(candidates)
-            : Optional.of(Map.of());
-    if (zonesByNodeId.isEmpty()) {
-      return;
-    }
-    List<Integer> targetIds =
-        ControllerPlacement.selectNodeIds(keptNodes, candidates, zonesByNodeId.get());
     Membership membership = leader.getStatus().membership();
     List<Integer> memberIds = membership.getNodeIds();
+    List<Integer> targetIds = selectTargetIds(candidates, listedIds, Map.of());
+    if (listedIds.containsAll(targetIds) && memberIds.containsAll(targetIds)) {
+      survey.discardAnswers();
+    } else {
+      Map<Integer, NodeSurvey.Answer> answers = survey.collectAnswers(candidates).orElse(null);
+      // An unapplied command may raise the format version.
+      if (answers == null || leader.getUnappliedBytes() > 0) {
+        return;
+      }
+      // A node that lacks the controller's format version would stop, with its broker replica.
+      Map<Integer, String> zonesByNodeId = new HashMap<>();
+      Set<Integer> eligibleIds = new HashSet<>(memberIds);
+      answers.forEach(
+          (nodeId, answer) -> {
+            zonesByNodeId.put(nodeId, answer.zone());
+            if (answer.maxFormatVersion() >= leader.getFormatVersion()) {
+              eligibleIds.add(nodeId);
+            }
+          });
+      int requiredCount = targetIds.size();
+      targetIds =
+          selectTargetIds(
+              candidates.stream().filter(node -> eligibleIds.contains(node.nodeId())).toList(),
+              listedIds,
+              zonesByNodeId);
+      if (targetIds.size() < requiredCount) {
+        return;
+      }
+    }
     if (!listedIds.containsAll(targetIds)) {
       controller.proposeControllerNodes(
           Stream.concat(listedIds.stream(), targetIds.stream()).distinct().sorted().toList());
@@ -64,6 +79,17 @@ final class ControllerMembership {
         controller.proposeControllerNodes(targetIds);
       }
     }
+  }
+
+  private static List<Integer> selectTargetIds(
+      List<NodeMetadata> candidates, List<Integer> listedIds, Map<Integer, String> zonesByNodeId) {
+    // A removal that was cancelled midway leaves a surplus member.
+    List<NodeMetadata> keptNodes =
+        candidates.stream()
+            .filter(node -> listedIds.contains(node.nodeId()))
+            .limit(ControllerPlacement.MEMBER_COUNT)
+            .toList();
+    return ControllerPlacement.selectNodeIds(keptNodes, candidates, zonesByNodeId);
   }
 
   private static int findFirstMissing(List<Integer> nodeIds, List<Integer> presentIds) {

@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Release;
 import io.pomelo.protocol.Wire;
@@ -57,6 +56,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   private final ReplicaFactory replicaFactory;
   private final Clock clock;
   private final long processId;
+  private final int maxFormatVersion;
   private final LeaderWatch brokerWatch;
   private final LeaderWatch controllerWatch;
   private ClientHosts clientHosts = ClientHosts.NONE;
@@ -71,6 +71,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
     replicaFactory = new ReplicaFactory(directory, limits, environment);
     clock = environment.clock();
     processId = environment.processId();
+    maxFormatVersion = limits.brokerReplica().maxFormatVersion();
     brokerWatch = new LeaderWatch(clock, () -> getStatus(false));
     controllerWatch = new LeaderWatch(clock, () -> getStatus(false));
   }
@@ -298,8 +299,8 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   private NodeVersion getVersion() {
     return new NodeVersion(
         Release.getName(),
-        FormatVersion.CURRENT,
-        replicas == null ? FormatVersion.CURRENT : replicas.getBrokerReplica().getFormatVersion());
+        maxFormatVersion,
+        replicas == null ? maxFormatVersion : replicas.getBrokerReplica().getFormatVersion());
   }
 
   @Override

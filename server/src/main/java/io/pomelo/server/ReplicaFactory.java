@@ -59,7 +59,6 @@ public final class ReplicaFactory {
     ControllerHost controller =
         new ControllerHost(
             localNode.nodeId(),
-            directory.getZone(),
             topology,
             environment.clock(),
             environment.requestSender(),

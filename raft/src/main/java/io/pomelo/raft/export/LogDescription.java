@@ -2,6 +2,7 @@ package io.pomelo.raft.export;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Wire;
 import io.pomelo.storage.log.LogPoint;
 
@@ -14,6 +15,7 @@ import io.pomelo.storage.log.LogPoint;
  * @param missingCommit describes a witnessed commit that the log lacks; empty if there is none
  * @param isImported whether a restore has appended the last entry, which then follows {@code
  *     recent}
+ * @param formatVersion as of the last applied command; 1 if the node does not report it
  */
 public record LogDescription(
     LogPoint start,
@@ -22,7 +24,8 @@ public record LogDescription(
     long commitPosition,
     boolean isIntact,
     String missingCommit,
-    boolean isImported)
+    boolean isImported,
+    int formatVersion)
     implements Encodable {
   public static LogDescription decode(ByteBuf source) {
     return new LogDescription(
@@ -32,7 +35,8 @@ public record LogDescription(
         source.readLong(),
         source.readBoolean(),
         Wire.readString(source),
-        source.isReadable() && source.readBoolean());
+        source.isReadable() && source.readBoolean(),
+        source.isReadable() ? source.readInt() : FormatVersion.V1);
   }
 
   /** Returns the end of the entries that a leader has written. */
@@ -46,6 +50,6 @@ public record LogDescription(
     recent.encode(target);
     last.encode(target);
     Wire.writeString(target.writeLong(commitPosition).writeBoolean(isIntact), missingCommit);
-    target.writeBoolean(isImported);
+    target.writeBoolean(isImported).writeInt(formatVersion);
   }
 }

@@ -78,10 +78,7 @@ public final class ClusterBootstrap {
           GroupRegistration.registerGroups(
               connector,
               existingPlan,
-              statuses.values().stream()
-                  .filter(status -> status.clusterId() == null)
-                  .map(NodeStatus::node)
-                  .toList());
+              statuses.values().stream().filter(status -> status.clusterId() == null).toList());
     }
     ConcurrentTasks.runForEach(
         addresses, address -> connector.createClient(address).sendPlan(plan));
@@ -95,12 +92,12 @@ public final class ClusterBootstrap {
       NodeConnector connector, Collection<HostPort> servers, Collection<HostPort> addresses)
       throws IOException {
     BootstrapPlan knownPlan = connector.fetchPlan(servers, NodeClient.STATUS_TIMEOUT);
-    List<NodeDescriptor> emptyNodes = new ArrayList<>();
+    List<NodeStatus> emptyNodes = new ArrayList<>();
     for (HostPort address : addresses) {
       NodeStatus status =
           connector.createClient(address).fetchStatus(false, NodeClient.BOOTSTRAP_TIMEOUT);
       if (status.clusterId() == null) {
-        emptyNodes.add(status.node());
+        emptyNodes.add(status);
       }
     }
     BootstrapPlan plan = GroupRegistration.registerGroups(connector, knownPlan, emptyNodes);

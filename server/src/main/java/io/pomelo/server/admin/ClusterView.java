@@ -8,6 +8,7 @@ import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeVersion;
 import io.pomelo.protocol.node.ReplicaSummary;
 import io.pomelo.server.config.HostPort;
@@ -104,6 +105,27 @@ public record ClusterView(
   /** Returns the version of a node that has answered. */
   public NodeVersion getVersion(NodeMetadata node) {
     return Objects.requireNonNull(reports.get(node.nodeId())).status().version();
+  }
+
+  /** Refuses a node whose release lacks the format version of the group's leader, if it has one. */
+  void checkFormatSupport(int groupId, NodeStatus node) throws IOException {
+    NodeMetadata leader = findLeader(groupId).orElse(null);
+    int supportedVersion = node.version().maxFormatVersion();
+    if (leader == null || getVersion(leader).maxFormatVersion() <= supportedVersion) {
+      return;
+    }
+    try (RemoteReplica replica = new RemoteReplica(this, groupId, leader)) {
+      int formatVersion = replica.describeLog().formatVersion();
+      if (formatVersion > supportedVersion) {
+        throw NodeReplacement.newRefusal(
+            "%s uses format version %d, which release %s of node %d lacks; upgrade that node first"
+                .formatted(
+                    describeGroup(groupId),
+                    formatVersion,
+                    node.version().release(),
+                    node.node().nodeId()));
+      }
+    }
   }
 
   public NodeMetadata getNode(int nodeId) {

@@ -7,6 +7,7 @@ import io.pomelo.protocol.metadata.AddGroupRequest;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
+import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.server.support.Retries;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,8 +31,9 @@ final class GroupRegistration {
    * them.
    */
   static BootstrapPlan registerGroups(
-      NodeConnector connector, BootstrapPlan knownPlan, List<NodeDescriptor> emptyNodes)
+      NodeConnector connector, BootstrapPlan knownPlan, List<NodeStatus> emptyStatuses)
       throws IOException {
+    List<NodeDescriptor> emptyNodes = emptyStatuses.stream().map(NodeStatus::node).toList();
     if (groupUnknownNodes(knownPlan, emptyNodes).isEmpty()) {
       return knownPlan;
     }
@@ -40,7 +42,14 @@ final class GroupRegistration {
     Retries.runWithRetries(
         CONTROLLER_TIMEOUT,
         () -> {
-          NodeClient leader = findControllerLeader(connector, knownPlan);
+          ClusterView view = fetchController(connector, knownPlan);
+          NodeClient leader = view.createClient(view.getLeader(ClusterView.CONTROLLER));
+          // The controller may already have published metadata that an earlier release ignores.
+          for (NodeStatus status : emptyStatuses) {
+            if (knownPlan.topology().findNode(status.node().nodeId()) == null) {
+              view.checkFormatSupport(ClusterView.CONTROLLER, status);
+            }
+          }
           Collection<List<NodeDescriptor>> groups =
               groupUnknownNodes(fetchPlan(leader), emptyNodes);
           groups.forEach(ClusterBootstrap::checkGroup);
@@ -60,9 +69,12 @@ final class GroupRegistration {
 
   static NodeClient findControllerLeader(NodeConnector connector, BootstrapPlan plan)
       throws IOException {
-    ClusterView view =
-        new ClusterView(connector, plan, Map.of()).fetchGroup(ClusterView.CONTROLLER);
+    ClusterView view = fetchController(connector, plan);
     return view.createClient(view.getLeader(ClusterView.CONTROLLER));
+  }
+
+  private static ClusterView fetchController(NodeConnector connector, BootstrapPlan plan) {
+    return new ClusterView(connector, plan, Map.of()).fetchGroup(ClusterView.CONTROLLER);
   }
 
   private static BootstrapPlan fetchPlan(NodeClient node) throws IOException {

@@ -56,6 +56,10 @@ public final class NodeReplacement {
       replacement.checkLeaders();
     }
     replacement.checkMajorities();
+    view.checkFormatSupport(groupId, status);
+    if (view.listMembers(ClusterView.CONTROLLER).contains(replacement.oldNode)) {
+      view.checkFormatSupport(ClusterView.CONTROLLER, status);
+    }
     return replacement;
   }
 

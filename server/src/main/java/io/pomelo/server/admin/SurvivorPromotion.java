@@ -193,6 +193,14 @@ public final class SurvivorPromotion {
             Comparator.comparing(
                 entry -> entry.getValue().getLastReplicatedPoint(),
                 Comparator.comparingLong(LogPoint::term).thenComparingLong(LogPoint::index)));
+    // Without a leader, the survivor may not have applied the command that raised its version.
+    int survivorVersion = view.getVersion(newest.getKey()).maxFormatVersion();
+    for (Voter voter : membership.voters()) {
+      checkArgument(
+          view.getVersion(view.getNode(voter.nodeId())).maxFormatVersion() >= survivorVersion,
+          "the log of node %d may use format version %d, which node %d lacks; upgrade that node first"
+              .formatted(newest.getKey().nodeId(), survivorVersion, voter.nodeId()));
+    }
     try (RemoteReplica replica = new RemoteReplica(view, groupId, newest.getKey())) {
       return new Survivor(
           groupId,

@@ -1,21 +1,28 @@
 package io.pomelo.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.client.Consumer;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.HealthCause;
+import io.pomelo.protocol.node.NodeHealth;
+import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.protocol.node.NodeVersion;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.support.ConcurrentTasks;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -173,6 +180,47 @@ class TopologyRecoveryTest {
 
       assertThat(view.getNode(2).clientAddress()).isEqualTo(address.toString());
     }
+  }
+
+  @Test
+  void nodeOfAnEarlierReleaseNeitherJoinsNorBecomesAVoterOfAPromotion() throws IOException {
+    cluster.startCluster(1);
+    ClusterView view = cluster.awaitHealth();
+    NodeStatus oldNode = downgradeStatus(view.reports().get(1).status());
+    for (int groupId : List.of(0, ClusterView.CONTROLLER)) {
+      InProcessCluster.awaitAssertion(
+          () ->
+              assertThatThrownBy(() -> cluster.fetchView(0).checkFormatSupport(groupId, oldNode))
+                  .hasMessageContaining("which release 0.2.0 of node 1 lacks"));
+    }
+
+    cluster.eraseNodes(0, 1);
+
+    InProcessCluster.awaitAssertion(
+        () -> {
+          Map<Integer, NodeHealth> reports = new HashMap<>(cluster.fetchView(2).reports());
+          reports.put(
+              1,
+              new NodeHealth(downgradeStatus(reports.get(1).status()), List.of(), List.of(), ""));
+          ClusterView mixed = new ClusterView(view.connector(), view.plan(), reports);
+          assertThatThrownBy(() -> SurvivorPromotion.preparePromotion(mixed, List.of(0), List.of()))
+              .hasMessageContaining("which node 1 lacks");
+        });
+  }
+
+  private static NodeStatus downgradeStatus(NodeStatus status) {
+    return new NodeStatus(
+        status.node(),
+        status.pid(),
+        status.wallTimeMs(),
+        status.dataDirectory(),
+        status.rocketMqAddress(),
+        status.httpAddress(),
+        status.clusterId(),
+        status.broker(),
+        status.controller(),
+        status.plan(),
+        new NodeVersion("0.2.0", FormatVersion.V2, FormatVersion.V2));
   }
 
   private HostPort replaceNode(int nodeId) throws IOException {

@@ -2,6 +2,7 @@ package io.pomelo.simulation.cluster;
 
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.server.NodeReplicas;
 import io.pomelo.server.ReplicaLimits;
 import io.pomelo.server.config.Budgets;
@@ -75,14 +76,17 @@ public final class Machine implements SimulatedProcess.Observer {
     return config;
   }
 
-  /**
-   * Returns whether the process has joined a controller whose format version it does not support.
-   */
+  /** Returns whether a removal may wait until the process supports the controller's version. */
   public boolean needsUpgrade() {
-    return findReplicas()
-        .flatMap(NodeReplicas::findControllerReplica)
-        .filter(replica -> replica.getFormatVersion() > processFormatVersion)
-        .isPresent();
+    return instance != null
+        && !cluster.getTopology().groups().stream().allMatch(GroupMetadata::isActive)
+        && cluster
+            .getControllerGroup()
+            .findLeader()
+            .flatMap(Machine::findReplicas)
+            .flatMap(NodeReplicas::findControllerReplica)
+            .filter(replica -> replica.getFormatVersion() > processFormatVersion)
+            .isPresent();
   }
 
   public Host getHost() {

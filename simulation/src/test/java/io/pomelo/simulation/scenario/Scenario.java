@@ -102,7 +102,11 @@ final class Scenario {
   }
 
   static Scenario startAtFormatVersion(int formatVersion) {
-    return new Scenario(1, BROKER_OPTIONS, REPLICA_OPTIONS, formatVersion);
+    return startAtFormatVersion(formatVersion, 1);
+  }
+
+  static Scenario startAtFormatVersion(int formatVersion, int groupCount) {
+    return new Scenario(groupCount, BROKER_OPTIONS, REPLICA_OPTIONS, formatVersion);
   }
 
   void runForMs(long durationMs) {

@@ -1,0 +1,48 @@
+package io.pomelo.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.client.AdminClient;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.growth.GrowthWait;
+import io.pomelo.protocol.metadata.GroupStatus;
+import io.pomelo.simulation.cluster.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(300)
+class UpgradeScenarioTest {
+  @ParameterizedTest
+  @ValueSource(ints = {FormatVersion.V1, FormatVersion.V2})
+  void controllerMovesOnlyToNodesThatSupportItsFormatVersion(int releasedVersion) {
+    Scenario scenario = Scenario.startAtFormatVersion(releasedVersion, 2);
+    scenario.workload.getChecker().expectSealedQueues();
+    scenario.beginMajorityOutage();
+    List.of(0, 1, 2, 4).forEach(nodeId -> upgradeNode(scenario, nodeId));
+    scenario.runForMs(2000);
+    AdminClient admin = new ScriptedClient(scenario).client.newAdminClient();
+
+    scenario.awaitResult(admin.getGrowth().setGroupStatusAsync(0, GroupStatus.DRAINING));
+    scenario.runForMs(10_000);
+
+    assertThat(scenario.cluster.getTopology().controllerNodeIds()).containsExactly(0, 2, 4);
+    assertThat(scenario.awaitResult(admin.getGrowth().describeGrowthAsync()).waits())
+        .filteredOn(wait -> wait.cause() == GrowthWait.Cause.CONTROLLER_MEMBER)
+        .isNotEmpty()
+        .allMatch(wait -> wait.toString().contains("format version " + FormatVersion.CURRENT));
+
+    List.of(3, 5).forEach(nodeId -> upgradeNode(scenario, nodeId));
+    scenario.runUntil(
+        "the controller has moved",
+        () -> scenario.cluster.getTopology().controllerNodeIds().equals(List.of(3, 4, 5)));
+  }
+
+  private static void upgradeNode(Scenario scenario, int nodeId) {
+    Machine machine = scenario.cluster.getMachines().get(nodeId);
+    machine.setMaxFormatVersion(FormatVersion.CURRENT);
+    machine.killProcess();
+    scenario.runForMs(3000);
+  }
+}
