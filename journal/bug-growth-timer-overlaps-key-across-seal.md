@@ -8,6 +8,8 @@
   broker group, and waits for it. That covers every reader, and every member that owns both queues.
 - **Test:** `SplitTransactionScenarioTest#timerOfASealedQueueWaitsForTheRunningCallInTheSuccessor`, `#lateCommitWaitsForTheRunningTimerInTheSuccessor`
   and `#timersOfASealedQueueOverlapNoCallOfOneMember`.
+- **A gap in that fix** (core-rejoined-consumer-overlaps-key-across-seal, found by an independent model that tried to break it): it missed a call whose grant had
+  ended, as after a lost lease. Those are searched too (`#successorWaitsForTheTimerCallOfAnEarlierMembership`).
 - **Remaining:** Two members that own one of the queues each, `orderedByQueue()` and Remoting consumers.
   `#timersOfASealedQueueOverlapNoCallOfAnotherMember` is an expected failure. These designs were examined in the code, and not built:
 

@@ -137,11 +137,16 @@ final class SourceSet {
       return null;
     }
     MessageSource source = sourcesByGroupId.get(range.groupId());
-    OwnedQueue queue =
-        source == null ? null : source.getQueues().findQueue(range.getQueueId(fifo.getKey()));
+    if (source == null) {
+      return null;
+    }
+    int queueId = range.getQueueId(fifo.getKey());
+    OwnedQueue queue = source.getQueues().findQueue(queueId);
     KeyFifo other =
         queue == null || queue.equals(fifo.getQueue()) ? null : queue.findFifo(fifo.getKey());
-    return other != null && other.getState() == KeyFifo.State.RUNNING ? other : null;
+    return other != null && other.getState() == KeyFifo.State.RUNNING
+        ? other
+        : source.getQueues().getStoppingGrants().findRunningFifo(queueId, fifo.getKey());
   }
 
   void beginClose() {

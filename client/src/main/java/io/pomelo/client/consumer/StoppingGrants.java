@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stopped grants that still have running handler calls. A newer grant of such a queue waits
@@ -36,10 +37,17 @@ final class StoppingGrants {
     return grantsByQueueId.containsKey(queueId);
   }
 
-  /** A stopped grant keeps only the FIFOs that are running. */
   boolean isKeyRunning(KeyFifo fifo) {
-    return !isEmpty()
-        && grantsByQueueId.getOrDefault(fifo.getQueue().getQueueId(), List.of()).stream()
-            .anyMatch(grant -> grant.findFifo(fifo.getKey()) != null);
+    return !isEmpty() && findRunningFifo(fifo.getQueue().getQueueId(), fifo.getKey()) != null;
+  }
+
+  @Nullable KeyFifo findRunningFifo(int queueId, long key) {
+    for (OwnedQueue grant : grantsByQueueId.getOrDefault(queueId, List.of())) {
+      KeyFifo fifo = grant.findFifo(key);
+      if (fifo != null && fifo.getState() == KeyFifo.State.RUNNING) {
+        return fifo;
+      }
+    }
+    return null;
   }
 }

@@ -15,6 +15,8 @@ import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
+import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.fault.UndoList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -141,6 +143,44 @@ class SplitTransactionScenarioTest {
     assertThat(split.runDuringCall(5000, CompletableFuture::allOf)).isCompleted();
 
     assertThat(split.handledBodies).as("order of returns").containsExactly("2", "timer");
+  }
+
+  @Test
+  void successorWaitsForTheTimerCallOfAnEarlierMembership() {
+    split.topic.sendMessages(
+        List.of(split.topic.buildMessage("timer").delay(Duration.ofSeconds(3)).build()));
+    split.raiseQueueCount(2);
+    ScriptedClient host = new ScriptedClient(scenario);
+    List<String> events = new ArrayList<>();
+    var _ =
+        host.client
+            .newConsumer(NAME)
+            .topics(NAME)
+            .startAsync(
+                message -> {
+                  events.add(message.getBodyAsString());
+                  if (events.size() == 1) {
+                    outlastLease(host);
+                    var _ = split.topic.startSend("paid");
+                    scenario.runForMs(3000);
+                    events.add("return");
+                  }
+                });
+    // This run must outlast those inside the handler.
+    scenario.runForMs(20_000);
+
+    assertThat(events).startsWith("timer", "return").contains("paid");
+  }
+
+  private void outlastLease(ScriptedClient host) {
+    Runnable heal =
+        new UndoList()
+            .blockBothDirections(
+                List.of(host.machine.getHost()),
+                scenario.cluster.getMachines().stream().map(Machine::getHost).toList());
+    scenario.runForMs(7000);
+    heal.run();
+    scenario.runForMs(2000);
   }
 
   @Test
