@@ -8,6 +8,8 @@
 - **What remains:** A copy that waits for a listener thread, or is still running, when its receipt ends. No server can exclude that. In client 5.2.2, `ConsumeService.consume` submits each message to an unbounded
   queue, and `ConsumeTask.call` checks neither the handle nor the process queue. `ClientSessionImpl.onNext` has no command that revokes a message, and the settings do not state the thread count.
   Waiting for the old holder instead would block the key for as long as that client is unreachable.
+  In a recorded history of 76,442 deliveries under pauses, kills and partitions of nodes and consumers, the checker found four stale copies. All were in a consumer process that had been
+  paused for 16 s, and that handled them when it resumed.
 - **Test:** `DeliveryAttemptTest#fifoPushConsumerDiscardsTheCachedCopyOfADeadLetter`, an expected failure.
 - **Elsewhere:** A fixed limit would let 64 slow keys block all others. One key still advances by one message for each round trip; sending several would multiply the stale copies.
 - **Cost:** A listener with more than 64 concurrent calls for one node and topic is throttled.
