@@ -285,6 +285,31 @@ class OrderFlowTest {
         .isInstanceOf(IllegalTransactionStateException.class);
   }
 
+  @Test
+  void methodThatJoinsTheCommittedTransactionIsRefused() {
+    assertThatThrownBy(() -> runAfterCommit(() -> shop.createOrder("joined", LONG_TIMEOUT)))
+        .isInstanceOf(IllegalTransactionStateException.class);
+  }
+
+  @Test
+  void newTransactionAfterTheCommitSends() {
+    runAfterCommit(() -> shop.createOrderSeparately("separate", LONG_TIMEOUT));
+
+    awaitHistory("separate", "CREATED");
+  }
+
+  private void runAfterCommit(Runnable action) {
+    TransactionSynchronization callback =
+        new TransactionSynchronization() {
+          @Override
+          public void afterCommit() {
+            action.run();
+          }
+        };
+    databaseTransactions.executeWithoutResult(
+        status -> TransactionSynchronizationManager.registerSynchronization(callback));
+  }
+
   private static void runInOtherDatabase(Runnable action) {
     new TransactionTemplate(new JdbcTransactionManager(new DriverManagerDataSource("jdbc:h2:mem:")))
         .executeWithoutResult(status -> action.run());

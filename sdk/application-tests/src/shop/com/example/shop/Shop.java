@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.transaction.annotation.Propagation;
 import org.springframework.transaction.annotation.Transactional;
 
 /** Creates orders, cancels the unpaid ones, and keeps a history of their events. */
@@ -33,6 +34,11 @@ class Shop {
     transactions.send(
         Message.builder("orders").key(orderId).body("CREATED").build(),
         Message.builder("timeouts").key(orderId).body(orderId).delay(paymentTimeout).build());
+  }
+
+  @Transactional(propagation = Propagation.REQUIRES_NEW)
+  void createOrderSeparately(String orderId, Duration paymentTimeout) {
+    createOrder(orderId, paymentTimeout);
   }
 
   @Transactional

@@ -7,7 +7,6 @@ import io.pomelo.client.TransactionChecker;
 import io.pomelo.client.TransactionProducer;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import javax.sql.DataSource;
@@ -18,6 +17,7 @@ import org.springframework.jdbc.support.JdbcTransactionManager;
 import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.UnexpectedRollbackException;
+import org.springframework.transaction.interceptor.TransactionAspectSupport;
 import org.springframework.transaction.support.DefaultTransactionDefinition;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
@@ -107,17 +107,22 @@ public final class PomeloTransactions implements AutoCloseable {
 
   /** During afterCommit callbacks, all of Spring's state still shows an active transaction. */
   private static boolean isAfterCommit() {
-    return StackWalker.getInstance()
-        .walk(
-            frames ->
-                frames
-                    .filter(
-                        frame ->
-                            frame.getClassName().startsWith("org.springframework.transaction."))
-                    .map(StackWalker.StackFrame::getMethodName)
-                    .filter(SCOPE_METHOD_NAMES::contains)
-                    .findFirst())
-        .equals(Optional.of("invokeAfterCommit"));
+    List<String> scopes =
+        StackWalker.getInstance()
+            .walk(
+                frames ->
+                    frames
+                        .filter(
+                            frame ->
+                                frame.getClassName().startsWith("org.springframework.transaction."))
+                        .map(StackWalker.StackFrame::getMethodName)
+                        .filter(SCOPE_METHOD_NAMES::contains)
+                        .limit(2)
+                        .toList());
+    // Spring exposes the status of the innermost annotated method only.
+    return scopes.indexOf("invokeAfterCommit") == 0
+        || (scopes.equals(List.of("invokeWithinTransaction", "invokeAfterCommit"))
+            && !TransactionAspectSupport.currentTransactionStatus().isNewTransaction());
   }
 
   private boolean hasJdbcTransaction() {
