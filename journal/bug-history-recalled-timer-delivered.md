@@ -15,4 +15,8 @@
   one timer. The query is not effective while a node of 0.2.0 runs.
 - **Open, with tests that are expected to fail:** the first timer is still delivered if its acknowledgement is lost after the node has reported it.
   It is also delivered after the retry of an asynchronous send, because `MQClientAPIImpl.onExceptionImpl` repeats the request with its first born time.
-  No fix was tried for that.
+- **Failed attempt:** treating every timer as a possible retry, and cancelling copies with an equal born time, passed the asynchronous test. It also
+  cancelled the acknowledged timer of a second send of the object in the same millisecond, which
+  `recallKeepsTheTimerOfALaterSendInTheSameMillisecond` now guards.
+- **Not tried:** a call id from the content and the born time would cover asynchronous timers with a key. It has the
+  [window of loss](bug-remoting-calls-share-transaction.md) that half messages have.

@@ -3,8 +3,10 @@
 - **Found by:** an independent model that checked client histories against the promises. 25 of 25 sends with code 7401 arrived.
 - **Cause:** the first attempt was in the log when its node died. Another node refused the retry, and `DefaultMQProducerImpl.sendDefaultImpl` reports
   only the last attempt.
-- **Fix:** a keyed or transactional attempt that was born at least 2 ms after its `UNIQ_KEY` gets 7400 instead of 7401, and 1 instead of 14. Clients
-  retry code 1 too.
-- **Open:** code 14 of a plain message without a key, and a gRPC error, still describe only the last attempt.
-- **Test:** `RepeatedSendTest.attemptThatArrivesAfterItsTimeoutIsNotStored`. The reproducer then delivered 0 of 15 refused sends.
-- **Cost:** the refusal of a slowly prepared first attempt, or of a reused object, is reported as unknown.
+- **Fix:** an attempt that was born at least 2 ms after its `UNIQ_KEY` gets 7400 instead of 7401, and 1 instead of 14. Clients retry code 1 too.
+  The first version left out plain messages without a key, although their earlier attempt can be stored in another broker group.
+- **Client limit:** `MQClientAPIImpl.onExceptionImpl` repeats an asynchronous request with its first born time, so that retry equals a first attempt. Its
+  code, that of a message whose key the application has set, and a gRPC error describe only the last attempt.
+- **Test:** `RepeatedSendTest.attemptThatArrivesAfterItsTimeoutIsNotStored` and `refusedRetryWithoutAKeyHasAnUnknownOutcome`. The reproducer then delivered
+  0 of 15 refused sends.
+- **Cost:** the refusal of a slowly prepared first attempt, of a reused object, or of all attempts of a call, is reported as unknown.

@@ -5,10 +5,15 @@
 - **Fix:** from format version 3, apply keeps each producer's latest born time, and refuses an attempt that is older by more than its timeout. Both
   times come from the client's clock. The same connection or a higher request id shows a step of that clock instead. It covers Remoting clients, and
   gRPC clients for Java and Node.js.
-- **Rejected:** a margin of 1.5 s would refuse sends that have only waited for an election.
-- **Open:** a Remoting request does not state its timeout, so one with under 2.5 s left can still be stored behind its successor. The born time of
-  other gRPC clients can precede the call, so only deduplication protects them.
-- **Test:** `SendAttemptTest`, and `RepeatedSendTest.attemptThatArrivesAfterItsTimeoutIsNotStored`;
-  `attemptWithAShortTimeoutIsNotStoredBehindItsSuccessor` is expected to fail. The reproducer then found 0 of 21 keys out of order.
-- **Cost:** a send with a longer timeout is refused once another thread's send of 2.5 s later is stored. A gRPC client that sets its clock back and
-  reconnects at once can be refused for up to 2 minutes.
+- **Fix for shorter timeouts:** a Remoting request does not state its timeout. Apply also keeps the latest born time of each producer's key or queue,
+  and refuses an attempt that is over 0.1 s older. That can be a concurrent call, so `AttemptVerifier` probes the connection, which
+  `NettyRemotingClient.invokeSync` closes at a timeout. If the client answers, the node stores the attempt again, and also the key's other calls that
+  failed with it.
+- **Rejected:** a margin of 1.5 s would refuse sends that have only waited for an election. A short limit for the whole producer would refuse all
+  sends of a slower path, and each refusal drains the node's producer session. For that reason an answered probe also suspends the key's check for 10 s.
+- **Remaining, by reading:** only the limit of 2.5 s applies to a batch, to an attempt with under 0.1 s left, after 16,384 other keys, and during that
+  suspension. The born time of other gRPC clients can precede the call, so only deduplication protects them.
+- **Test:** `SendAttemptTest`, and in `RepeatedSendTest` `attemptThatArrivesAfterItsTimeoutIsNotStored`,
+  `attemptWithAShortTimeoutIsNotStoredBehindItsSuccessor` and `overtakenCallsOfAWaitingClientAreStored`. The reproducer then found 0 of 21 keys out of order.
+- **Cost:** 8 more bytes of log for each attempt, and a second table of up to 0.8 MiB in a checkpoint; throughput was not measured. A client that answers
+  no probe learns of a refusal only at the send's deadline. A gRPC client that sets its clock back and reconnects at once can be refused for up to 2 minutes.

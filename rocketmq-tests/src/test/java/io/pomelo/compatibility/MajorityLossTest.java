@@ -16,6 +16,7 @@ import org.apache.rocketmq.client.exception.MQBrokerException;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.client.producer.SendStatus;
 import org.apache.rocketmq.common.message.Message;
+import org.apache.rocketmq.common.message.MessageAccessor;
 import org.apache.rocketmq.common.message.MessageQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -58,6 +59,8 @@ class MajorityLossTest extends Scenario {
                       .readOffset(failingQueue, ReadOffsetType.READ_FROM_STORE));
       Message refused = createMessage("refused");
       refused.setWaitStoreMsgOK(false);
+      // A generated key makes an attempt look repeated if its thread is descheduled for 2 ms.
+      MessageAccessor.putProperty(refused, "UNIQ_KEY", "refused");
       assertThatThrownBy(() -> producer.send(refused, failingQueue))
           .isInstanceOfSatisfying(
               MQBrokerException.class,

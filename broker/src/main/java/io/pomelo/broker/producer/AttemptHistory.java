@@ -31,6 +31,9 @@ final class AttemptHistory {
    */
   private static final long MAX_SHARED_TRANSACTION_AGE_MS = 3500;
 
+  /** Concurrent calls of one key that overtake each other by less cause no refusals. */
+  private static final int MIN_TIMEOUT_MS = 100;
+
   private record LatestAttempt(Timing timing, long bornAtMs, long storedAtMs) implements Encodable {
     static LatestAttempt decode(ByteBuf source) {
       return new LatestAttempt(Timing.decode(source), source.readLong(), source.readLong());
@@ -50,13 +53,19 @@ final class AttemptHistory {
   /** The least recently active client is the first. */
   private final SequencedMap<Long, LatestAttempt> attemptsByClientId = new LinkedHashMap<>();
 
+  /** A table of its own, so that a client's many keys evict no other client. */
+  private final SequencedMap<Long, LatestAttempt> attemptsByOrderScopeId = new LinkedHashMap<>();
+
   AttemptHistory(RecordIds recordIds, Checkpoint checkpoint, TransactionService transactions) {
     this.recordIds = recordIds;
     this.transactions = transactions;
     ByteBuf section = checkpoint.getSection(SECTION);
     if (section != null) {
       calls.restoreState(section);
-      Wire.readList(section, LatestAttempt::decode).forEach(this::putLatestAttempt);
+      Wire.readList(section, LatestAttempt::decode)
+          .forEach(attempt -> attemptsByClientId.put(attempt.timing().clientId(), attempt));
+      Wire.readList(section, LatestAttempt::decode)
+          .forEach(attempt -> attemptsByOrderScopeId.put(attempt.timing().orderScopeId(), attempt));
     }
     recordIds.addRestoreListener(_ -> calls.clear());
   }
@@ -88,12 +97,18 @@ final class AttemptHistory {
     if (timing == null) {
       return false;
     }
-    LatestAttempt latest = attemptsByClientId.get(timing.clientId());
+    LatestAttempt current = new LatestAttempt(timing, attempt.bornAtMs(), timestampMs);
+    return isOvertaken(current, attemptsByClientId.get(timing.clientId()), timing.timeoutMs())
+        || isOvertaken(current, attemptsByOrderScopeId.get(timing.orderScopeId()), MIN_TIMEOUT_MS);
+  }
+
+  private static boolean isOvertaken(
+      LatestAttempt attempt, @Nullable LatestAttempt latest, int timeoutMs) {
     return latest != null
-        && timestampMs - latest.storedAtMs() < CLIENT_RETENTION_MS
-        && latest.bornAtMs() - attempt.bornAtMs() > timing.timeoutMs()
-        && timing.connectionId() != latest.timing().connectionId()
-        && timing.requestId() - latest.timing().requestId() <= 0;
+        && attempt.storedAtMs() - latest.storedAtMs() < CLIENT_RETENTION_MS
+        && latest.bornAtMs() - attempt.bornAtMs() > timeoutMs
+        && attempt.timing().connectionId() != latest.timing().connectionId()
+        && attempt.timing().requestId() - latest.timing().requestId() <= 0;
   }
 
   void addStoredAttempt(SendAttempt attempt, long position, long deliverAtMs, long timestampMs) {
@@ -104,11 +119,10 @@ final class AttemptHistory {
     }
     Timing timing = attempt.timing();
     if (timing != null) {
-      LatestAttempt latest = attemptsByClientId.get(timing.clientId());
-      long ageMs = latest == null ? 0 : latest.bornAtMs() - attempt.bornAtMs();
-      // An attempt that is stored although it seems expired follows a step of the client's clock.
-      if (ageMs <= 0 || ageMs > timing.timeoutMs()) {
-        putLatestAttempt(new LatestAttempt(timing, attempt.bornAtMs(), timestampMs));
+      LatestAttempt current = new LatestAttempt(timing, attempt.bornAtMs(), timestampMs);
+      updateLatestAttempt(attemptsByClientId, timing.clientId(), current);
+      if (timing.orderScopeId() != Timing.NO_ORDER_SCOPE) {
+        updateLatestAttempt(attemptsByOrderScopeId, timing.orderScopeId(), current);
       }
     }
   }
@@ -120,18 +134,26 @@ final class AttemptHistory {
     }
     Encodable capturedCalls = calls.captureState();
     List<LatestAttempt> capturedAttempts = List.copyOf(attemptsByClientId.values());
+    List<LatestAttempt> capturedScopes = List.copyOf(attemptsByOrderScopeId.values());
     builder.addSnapshotSection(
         SECTION,
         target -> {
           capturedCalls.encode(target);
           Wire.writeList(target, capturedAttempts);
+          Wire.writeList(target, capturedScopes);
         });
   }
 
-  private void putLatestAttempt(LatestAttempt attempt) {
-    attemptsByClientId.putLast(attempt.timing().clientId(), attempt);
-    if (attemptsByClientId.size() > MAX_CLIENTS) {
-      attemptsByClientId.pollFirstEntry();
+  private static void updateLatestAttempt(
+      SequencedMap<Long, LatestAttempt> attemptsById, long id, LatestAttempt attempt) {
+    LatestAttempt latest = attemptsById.get(id);
+    long ageMs = latest == null ? 0 : latest.bornAtMs() - attempt.bornAtMs();
+    // An attempt that is stored although it seems expired follows a step of the client's clock.
+    if (ageMs <= 0 || ageMs > attempt.timing().timeoutMs()) {
+      attemptsById.putLast(id, attempt);
+      if (attemptsById.size() > MAX_CLIENTS) {
+        attemptsById.pollFirstEntry();
+      }
     }
   }
 }

@@ -8,7 +8,6 @@ import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.Encodable;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.producer.LeaderTime;
@@ -94,16 +93,18 @@ class SendAttemptTest {
     assertThat(fixture.readBodies("orders")).hasSize(4);
   }
 
-  /** In a container, a restarted process can have the same client id. Its request ids restart. */
   @Test
-  @ExpectedFailure(
-      bug = "remoting-restarted-client-with-slow-clock-refused",
-      message = "(?s).*sends of both processes.*")
-  void clientCanRestartWithAnEarlierClock() {
-    sendTimedAttempt("first", 1, 5000, 900_000);
-    sendTimedAttempt("restarted", 2, 3, 840_000);
+  void attemptIsNotStoredBehindALaterSendOfItsOrderScope() {
+    sendScopedAttempt("later", 2, 9, 10_500, 1);
+    fixture.publishCheckpoint();
+    fixture.restart();
+    sendScopedAttempt("overtaken", 1, 8, 10_000, 1);
+    sendScopedAttempt("other scope", 1, 8, 10_000, 2);
+    sendScopedAttempt("same connection", 2, 8, 10_000, 1);
+    sendScopedAttempt("concurrent", 1, 8, 10_450, 1);
 
-    assertThat(fixture.readBodies("orders")).as("sends of both processes").hasSize(2);
+    assertThat(fixture.readBodies("orders"))
+        .containsExactly("later", "other scope", "same connection", "concurrent");
   }
 
   @Test
@@ -135,6 +136,16 @@ class SendAttemptTest {
     sendAttempt(
         createMessage(body),
         new SendAttempt(null, bornAtMs, new SendAttempt.Timing(7, connectionId, requestId, 2500)));
+  }
+
+  private void sendScopedAttempt(
+      String body, int connectionId, int requestId, long bornAtMs, long orderScopeId) {
+    sendAttempt(
+        createMessage(body),
+        new SendAttempt(
+            null,
+            bornAtMs,
+            new SendAttempt.Timing(7, connectionId, requestId, 2500, orderScopeId)));
   }
 
   private long prepareAttempt(long bornAtMs) {

@@ -25,16 +25,31 @@ public record SendAttempt(@Nullable UUID callId, long bornAtMs, @Nullable Timing
    *
    * @param requestId increases with each request of the client and wraps around, or is always 0
    * @param timeoutMs the age from which the attempt must not be stored
+   * @param orderScopeId names the client and the key or queue, if {@code timeoutMs} is only an
+   *     upper bound. The attempt is then not stored behind a later one of that scope either
    */
-  public record Timing(long clientId, long connectionId, int requestId, int timeoutMs)
+  public record Timing(
+      long clientId, long connectionId, int requestId, int timeoutMs, long orderScopeId)
       implements Encodable {
+    public static final long NO_ORDER_SCOPE = 0;
+
+    public Timing(long clientId, long connectionId, int requestId, int timeoutMs) {
+      this(clientId, connectionId, requestId, timeoutMs, NO_ORDER_SCOPE);
+    }
+
     public static Timing decode(ByteBuf source) {
-      return new Timing(source.readLong(), source.readLong(), source.readInt(), source.readInt());
+      return new Timing(
+          source.readLong(),
+          source.readLong(),
+          source.readInt(),
+          source.readInt(),
+          source.readLong());
     }
 
     @Override
     public void encode(ByteBuf target) {
       target.writeLong(clientId).writeLong(connectionId).writeInt(requestId).writeInt(timeoutMs);
+      target.writeLong(orderScopeId);
     }
   }
 

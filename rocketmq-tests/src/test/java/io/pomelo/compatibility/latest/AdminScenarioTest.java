@@ -9,13 +9,16 @@ import io.pomelo.compatibility.TestCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.util.List;
+import java.util.Map;
 import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.client.producer.SendResult;
 import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.common.message.MessageQueue;
+import org.apache.rocketmq.remoting.protocol.RequestCode;
 import org.apache.rocketmq.remoting.protocol.body.ConsumerConnection;
+import org.apache.rocketmq.remoting.protocol.body.KVTable;
 import org.apache.rocketmq.tools.admin.DefaultMQAdminExt;
 import org.apache.rocketmq.tools.command.MQAdminStartup;
 import org.junit.jupiter.api.Test;
@@ -23,6 +26,20 @@ import org.junit.jupiter.api.Test;
 @SuppressWarnings("deprecation")
 class AdminScenarioTest extends Scenario {
   private final String clusterOption = " -c " + TestCluster.getClusterName();
+
+  /** ClusterListSubCommand of 4.9.8 parses the first word of both without a null check. */
+  @Test
+  void runtimeInfoHasTheRatesThatMqadmin4Requires() throws Exception {
+    try (RawClient client = new RawClient(0)) {
+      byte[] body =
+          client.invokeRequest(RequestCode.GET_BROKER_RUNTIME_INFO, Map.of(), "").getBody();
+      Map<String, String> table = KVTable.decode(body, KVTable.class).getTable();
+
+      assertThat(table).containsKeys("putTps", "getTransferedTps");
+      assertThat(Double.parseDouble(table.get("putTps").split(" ", -1)[0])).isNaN();
+      assertThat(Double.parseDouble(table.get("getTransferedTps").split(" ", -1)[0])).isNaN();
+    }
+  }
 
   @Test
   void mqadminManagesATopicAndAGroup() throws Exception {

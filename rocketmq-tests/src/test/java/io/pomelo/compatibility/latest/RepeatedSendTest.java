@@ -7,7 +7,9 @@ import io.pomelo.client.MessageQuery;
 import io.pomelo.client.TransactionState;
 import io.pomelo.client.producer.BatchingTransactionProducer;
 import io.pomelo.client.producer.SendDeadline;
+import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.compatibility.Scenario;
+import io.pomelo.compatibility.TestCluster;
 import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.protocol.record.MessageRecord;
@@ -124,6 +126,58 @@ class RepeatedSendTest extends Scenario {
   }
 
   @Test
+  void attemptsShareOneTransactionDuringTheOutageOfAnotherGroup() throws Exception {
+    DefaultMQProducer producer = createTopic(1);
+    awaitRetryRecognition(producer, 10);
+    Message half = createMessage("half", "TRAN_MSG", true);
+    MessageAccessor.putProperty(half, "PGROUP", group);
+    half.putUserProperty(SHARDING_KEY, findKeyOfFirstGroup());
+    TestCluster.getCluster().killNodes(List.of(4, 5));
+    try (RawClient client = openClient(FIRST_GROUP_NODE)) {
+      long bornAtMs = beginCall(half);
+      storeUnacknowledgedHalfMessage(half, bornAtMs);
+      sendAttempt(client, createAttempt(half, bornAtMs + 10));
+    } finally {
+      TestCluster.getCluster().startNodes();
+    }
+    TestCluster.getCluster().awaitLeader(1);
+    awaitRetryRecognition(producer, 10);
+
+    assertThat(listCopies(half)).as("transactions of one call").hasSize(1);
+  }
+
+  /** The close of the first attempt's connection is delayed as much as the attempt. */
+  @Test
+  void abandonedAttemptOfAnAcknowledgedHalfMessageOpensNoTransaction() throws Exception {
+    createTopic(1);
+    Message half = createMessage("half", "TRAN_MSG", true);
+    MessageAccessor.putProperty(half, "PGROUP", group);
+    long bornAtMs = beginCall(half);
+    RemotingCommand delayedAttempt = createAttempt(half, bornAtMs);
+    sendAttempt(FIRST_GROUP_NODE, createAttempt(half, bornAtMs + 10));
+    RemotingCommand response = sendAbandonedAttempt(SECOND_GROUP_NODE, delayedAttempt);
+
+    assertThat(listMessages()).as("transactions of one call").hasSize(1);
+    assertThat(response.getCode()).isEqualTo(ResponseCode.SYSTEM_ERROR);
+  }
+
+  /** Its requests are those of two calls with one key, whose first decision is lost. */
+  @Test
+  @ExpectedFailure(
+      bug = "retried-stock-send-stored-twice",
+      message = "(?s).*transactions of one call.*")
+  void retryJoinsATransactionWhoseAcknowledgementIsLostInTransit() throws Exception {
+    createTopic(1);
+    Message half = createMessage("half", "TRAN_MSG", true);
+    MessageAccessor.putProperty(half, "PGROUP", group);
+    long bornAtMs = beginCall(half);
+    sendAttempt(FIRST_GROUP_NODE, createAttempt(half, bornAtMs));
+    sendAttempt(SECOND_GROUP_NODE, createAttempt(half, bornAtMs + 10));
+
+    assertThat(listMessages()).as("transactions of one call").hasSize(1);
+  }
+
+  @Test
   void callsWithAKeyThatNoRecentCallGeneratedHaveSeparateTransactions() throws Exception {
     sendHalfMessageTwice(60_000);
 
@@ -186,9 +240,6 @@ class RepeatedSendTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "remoting-delayed-send-stored-late",
-      message = "(?s).*messages of the key.*")
   void attemptWithAShortTimeoutIsNotStoredBehindItsSuccessor() throws Exception {
     createTopic(1);
     Message message = createMessage("first", SHARDING_KEY, "order-1");
@@ -196,11 +247,87 @@ class RepeatedSendTest extends Scenario {
     RemotingCommand abandonedAttempt = createAttempt(message, bornAtMs);
     message.setBody(new byte[1]);
     sendAttempt(SECOND_GROUP_NODE, createAttempt(message, bornAtMs + 500));
-    try (RawClient client = openClient(FIRST_GROUP_NODE)) {
-      client.invokeRequest(abandonedAttempt);
-    }
+    sendAbandonedAttempt(FIRST_GROUP_NODE, abandonedAttempt);
 
     assertThat(listMessages()).as("messages of the key").hasSize(1);
+  }
+
+  @Test
+  void overtakenCallsOfAWaitingClientAreStored() throws Exception {
+    createTopic(1);
+    Message message = createMessage("concurrent", SHARDING_KEY, "order-1");
+    long bornAtMs = beginCall(message);
+    RemotingCommand overtakenAttempt = createAttempt(message, bornAtMs);
+    sendAttempt(SECOND_GROUP_NODE, createAttempt(message, bornAtMs + 500));
+    try (RawClient client = openClient(FIRST_GROUP_NODE)) {
+      client.writeRequest(overtakenAttempt);
+      // This call is in flight behind the refused one, in the same producer session.
+      client.writeRequest(createAttempt(message, bornAtMs + 510));
+      for (int i = 0; i < 2; i++) {
+        RemotingCommand response = client.readResponse();
+        assertThat(response.getCode()).as(response.getRemark()).isEqualTo(ResponseCode.SUCCESS);
+      }
+    }
+
+    assertThat(listMessages()).hasSize(3);
+  }
+
+  /** In a container, a restarted process can have the same client id. Its request ids restart. */
+  @Test
+  void clientCanRestartWithAnEarlierClock() throws Exception {
+    createTopic(1);
+    Message message = createMessage("restarted", SHARDING_KEY, "order-1");
+    long bornAtMs = beginCall(message);
+    RemotingCommand firstAttempt = createAttempt(message, bornAtMs + 10);
+    RemotingCommand retry = createAttempt(message, bornAtMs + 20);
+    sendAttempt(FIRST_GROUP_NODE, createAttempt(message, bornAtMs + 60_000));
+    try (RawClient client = openClient(FIRST_GROUP_NODE)) {
+      // It can also be an asynchronous attempt that has timed out.
+      assertThat(client.invokeRequest(firstAttempt).getCode())
+          .isIn(ResponseCode.SYSTEM_ERROR, ResponseCode.OUTCOME_UNKNOWN);
+      sendAttempt(client, retry);
+    }
+
+    assertThat(listMessages()).as("sends of both processes").hasSize(2);
+  }
+
+  @Test
+  void refusedRetryWithoutAKeyHasAnUnknownOutcome() throws Exception {
+    createTopic(1);
+    Message message = createMessage("plain");
+    long bornAtMs = beginCall(message);
+    RemotingCommand retry = createAttempt(message, bornAtMs + 10);
+    sendAttempt(FIRST_GROUP_NODE, createAttempt(message, bornAtMs + 3010));
+
+    assertThat(sendAbandonedAttempt(FIRST_GROUP_NODE, retry).getCode())
+        .as("code of the refused retry")
+        .isEqualTo(ResponseCode.SYSTEM_ERROR);
+  }
+
+  /** The requests are those of an asynchronous send and its retry. */
+  @Test
+  void recallKeepsTheTimerOfALaterSendInTheSameMillisecond() throws Exception {
+    DefaultMQProducer producer = createTopic(1);
+    awaitRetryRecognition(producer, 10);
+    Message timer = createMessage("timer", "TIMER_DELAY_SEC", 600);
+    long bornAtMs = beginCall(timer);
+    RemotingCommand response = sendAttempt(FIRST_GROUP_NODE, createAttempt(timer, bornAtMs));
+    sendAttempt(SECOND_GROUP_NODE, createAttempt(timer, bornAtMs));
+    producer.recallMessage(topic, response.getExtFields().get("recallHandle"));
+
+    assertThat(listScheduledTimers()).as("timers of the second send").hasSize(1);
+  }
+
+  private String findKeyOfFirstGroup() {
+    var producer = addResource(openNativeClient().newProducer());
+    for (int i = 0; ; i++) {
+      String key = "order-" + i;
+      var result =
+          producer.send(io.pomelo.client.Message.builder(topic).key(key).body("probe").build());
+      if (((StoredMessage) result).id().groupId() == 0) {
+        return key;
+      }
+    }
   }
 
   private void sendHalfMessageTwice(long keyAgeMs) throws Exception {
@@ -296,8 +423,22 @@ class RepeatedSendTest extends Scenario {
         getBody(message));
   }
 
-  /** Starts the node's adapter first, so that this does not count against a send's deadline. */
   private RawClient openClient(int nodeId) throws Exception {
+    RawClient client = openSilentClient(nodeId);
+    client.setResponseBody(RequestCode.GET_CONSUMER_STATUS_FROM_CLIENT, new byte[0]);
+    return client;
+  }
+
+  /** A client that has given up answers no probe. */
+  private RemotingCommand sendAbandonedAttempt(int nodeId, RemotingCommand attempt)
+      throws Exception {
+    try (RawClient client = openSilentClient(nodeId)) {
+      return client.invokeRequest(attempt);
+    }
+  }
+
+  /** Starts the node's adapter first, so that this does not count against a send's deadline. */
+  private RawClient openSilentClient(int nodeId) throws Exception {
     RawClient client = new RawClient(nodeId);
     awaitAssertion(
         () ->
@@ -335,7 +476,7 @@ class RepeatedSendTest extends Scenario {
         .newAdminClient()
         .getMessages()
         .findMessages(MessageQuery.ALL.withTopic(topic))
-        .readPage(10);
+        .readPage(1000);
   }
 
   private List<MessageDetails> listScheduledTimers() {

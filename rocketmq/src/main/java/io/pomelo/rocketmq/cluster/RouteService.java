@@ -43,6 +43,11 @@ public final class RouteService {
 
   private record QueueData(String brokerName, int readQueueNums, int writeQueueNums, int perm) {}
 
+  /**
+   * mqadmin 4.x requires the rates, and 5.x shows a missing one as 0. They spell one differently.
+   */
+  private static final String UNMEASURED_RATES = "NaN NaN NaN";
+
   private final Gateway gateway;
   private final BrokerDirectory brokers;
 
@@ -184,6 +189,12 @@ public final class RouteService {
                 Integer.toString(RemotingHeader.VERSION_5_5_1),
                 "brokerVersionDesc",
                 "Pomelo",
+                "putTps",
+                UNMEASURED_RATES,
+                "getTransferedTps",
+                UNMEASURED_RATES,
+                "getTransferredTps",
+                UNMEASURED_RATES,
                 "nodeId",
                 Integer.toString(gateway.getNodeId()))));
   }

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -73,7 +74,7 @@ final class RecentTimers {
     CompletableFuture<Boolean> startsCall =
         !key.mayBeRepeated() || key.ageMs() > UniqueKey.MAX_CALL_DURATION_MS
             ? CompletableFuture.completedFuture(true)
-            : queryAllNodes(query);
+            : queryAllNodes(query, _ -> true);
     return trackAttempt(connection, query, startsCall.thenCompose(_ -> outcome))
         .thenApply(_ -> startsCall.join() ? 0 : key.ageMs());
   }
@@ -81,9 +82,9 @@ final class RecentTimers {
   /**
    * Completes with the transaction that may be acknowledged for a half message with a call id. The
    * attempt keeps another one's transaction only if no client can get that as well, since each of
-   * them would decide it.
+   * them would decide it. All reports of that transaction go to its own broker group.
    *
-   * @param storeSeparately stores the message again, without its call id
+   * @param storeSeparately stores the message again, without its call id, or fails
    */
   CompletableFuture<StoredMessage> recordHalfMessage(
       RemotingConnection connection,
@@ -97,11 +98,9 @@ final class RecentTimers {
             .thenCompose(
                 stored ->
                     stored.isRepeated()
-                        ? queryAllNodes(query)
+                        ? queryAllNodes(query, groupId -> groupId == stored.id().groupId())
                         : CompletableFuture.completedFuture(false))
-            .thenCompose(
-                hasOtherCall ->
-                    hasOtherCall && connection.isOpen() ? storeSeparately.get() : outcome);
+            .thenCompose(hasOtherCall -> hasOtherCall ? storeSeparately.get() : outcome);
     return trackAttempt(connection, query, result.thenApply(stored -> stored.id().groupId()))
         .thenCompose(_ -> result);
   }
@@ -176,8 +175,12 @@ final class RecentTimers {
     }
   }
 
-  /** Returns false only if an acknowledgement is excluded. The future never fails. */
-  private CompletableFuture<Boolean> queryAllNodes(TimerSendQuery query) {
+  /**
+   * Returns false only if an acknowledgement is excluded. The future never fails.
+   *
+   * @param mayHaveCopy selects the ids of the broker groups whose majorities must answer
+   */
+  private CompletableFuture<Boolean> queryAllNodes(TimerSendQuery query, IntPredicate mayHaveCopy) {
     ClusterMetadata metadata = getMetadata();
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     Set<NodeMetadata> denyingNodes = new HashSet<>();
@@ -197,6 +200,7 @@ final class RecentTimers {
     BooleanSupplier isExcluded =
         () ->
             metadata.getNodes().stream()
+                .filter(node -> mayHaveCopy.test(node.groupId()))
                 .allMatch(
                     node ->
                         containsMajority(denyingNodes, metadata.listGroupNodes(node.groupId())));

@@ -1,9 +1,14 @@
 package io.pomelo.rocketmq.producer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.producer.SendAttempt;
+import io.pomelo.rocketmq.message.MessageProperties;
 import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /** Describes a Remoting send, so that its broker group can relate it to the client's other ones. */
 final class SendAttempts {
@@ -28,8 +33,8 @@ final class SendAttempts {
         && !message.getProperties().containsKey(RECEIVED_PROPERTY);
   }
 
-  static SendAttempt describeAttempt(
-      RemotingRequest request, SendRequest send, RocketMqMessage message) {
+  static SendAttempt describeAttempt(RemotingRequest request, SendRequest send) {
+    RocketMqMessage message = send.messages().getFirst();
     UniqueKey key = UniqueKey.tryParse(message);
     if (key == null
         || request.getHeader().isOneWay()
@@ -40,23 +45,39 @@ final class SendAttempts {
     return new SendAttempt(
         hasCallId(message) ? Fingerprints.hashMessage(send.topic(), message) : null,
         message.getEnvelope().bornAtMs(),
-        describeTiming(request, key));
+        describeTiming(request, key, describeOrderScope(send, message)));
   }
 
   /**
-   * The request does not show whether a selector chose its queue, so every send keeps its order.
+   * The request does not show whether a selector chose its queue, so every send keeps its order. A
+   * batch has no scope, because its messages can have different keys and broker groups.
    */
-  private static SendAttempt.Timing describeTiming(RemotingRequest request, UniqueKey key) {
+  private static @Nullable String describeOrderScope(SendRequest send, RocketMqMessage message) {
+    String orderKey = message.getProperty(MessageProperties.SHARDING_KEY);
+    if (send.messages().size() > 1 || (orderKey.isEmpty() && message.isTransactional())) {
+      return null;
+    }
+    return send.topic()
+        + (orderKey.isEmpty() ? " queue " + send.queueNumber() : " key " + orderKey);
+  }
+
+  private static SendAttempt.Timing describeTiming(
+      RemotingRequest request, UniqueKey key, @Nullable String orderScope) {
     InetSocketAddress client = request.getConnection().getRemoteAddress();
-    return new SendAttempt.Timing(
-        // Containers on different hosts can have the same process id.
+    // Containers on different hosts can have the same process id.
+    long clientId =
         Fingerprints.hashFields(
             request.getPrincipal().getName(),
             client.getHostString(),
             key.processId(),
-            request.getGroup()),
+            request.getGroup());
+    return new SendAttempt.Timing(
+        clientId,
         client.getPort(),
         request.getHeader().opaque(),
-        SendScheduler.ATTEMPT_TIMEOUT_MS);
+        SendScheduler.ATTEMPT_TIMEOUT_MS,
+        orderScope == null
+            ? SendAttempt.Timing.NO_ORDER_SCOPE
+            : clientId ^ KeyHash.hashKey(orderScope.getBytes(UTF_8)));
   }
 }

@@ -47,17 +47,13 @@ record SendRequest(
     return properties.contains(MessageProperties.SHARDING_KEY);
   }
 
-  /**
-   * Returns whether another node may have forwarded an earlier attempt to the same broker group.
-   */
-  static boolean mayRepeatAttemptInSameGroup(RemotingRequest request) {
+  /** Returns whether an earlier attempt of the same call may have been stored. */
+  static boolean mayRepeatAttempt(RemotingRequest request) {
     Map<String, String> properties = MessageProperties.parseProperties(readProperties(request));
     UniqueKey key =
         UniqueKey.tryParse(
             properties.getOrDefault(MessageProperties.UNIQUE_KEY, ""), readBornTimeMs(request));
-    return key != null
-        && key.mayBeRepeated()
-        && (mayHaveOrderKey(request) || properties.containsKey(MessageProperties.TRANSACTIONAL));
+    return key != null && key.mayBeRepeated();
   }
 
   static SendRequest decode(RemotingRequest request) {

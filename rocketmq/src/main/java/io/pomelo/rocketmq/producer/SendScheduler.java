@@ -127,7 +127,7 @@ final class SendScheduler {
     boolean isRetryable =
         getNowNanos() - bornNanos <= MAX_RETRYABLE_AGE_NANOS
             || !SendRequest.mayHaveOrderKey(request);
-    if (SendRequest.mayRepeatAttemptInSameGroup(request)) {
+    if (SendRequest.mayRepeatAttempt(request)) {
       return RemotingResponse.ofError(
           isRetryable ? ResponseCode.SYSTEM_ERROR : ResponseCode.OUTCOME_UNKNOWN,
           "an earlier attempt may be stored, but this one was refused: " + response.remark());

@@ -51,6 +51,7 @@ public final class SendService {
   private final RetryService retries;
   private final SendScheduler scheduler;
   private final RecentTimers recentTimers;
+  private final AttemptVerifier verifier;
 
   public SendService(
       Gateway gateway,
@@ -64,6 +65,7 @@ public final class SendService {
     this.brokers = brokers;
     this.sessions = sessions;
     recentTimers = new RecentTimers(gateway);
+    verifier = new AttemptVerifier(gateway.getRuntime());
     producer = new BatchingProducer(gateway.getCluster(), options);
     transactions = new TransactionRelay(gateway, sessions, reader, options);
     scheduler = new SendScheduler(gateway.getRuntime(), pauses, decodedBytes, this::storeSend);
@@ -142,9 +144,8 @@ public final class SendService {
           .thenCompose(stored -> createResponse(send, List.of(stored), 0));
     }
     CompletableFuture<List<SendResult>> results =
-        storeMessages(
-            send,
-            message -> deadline.withAttempt(SendAttempts.describeAttempt(request, send, message)));
+        storeAttempt(
+            request, send, deadline.withAttempt(SendAttempts.describeAttempt(request, send)));
     CompletableFuture<Long> retryAgeMs =
         DueTimes.computeDueTimeMs(first.getProperties(), 0) == MessageRecord.NOT_DELAYED
             ? CompletableFuture.completedFuture(0L)
@@ -156,19 +157,37 @@ public final class SendService {
         stored -> retryAgeMs.thenCompose(ageMs -> createResponse(send, stored, ageMs)));
   }
 
+  /** An abandoned attempt gets no transaction of its own, since a check would commit that too. */
   private CompletableFuture<StoredMessage> storeHalfMessage(
       RemotingRequest request, SendRequest send, SendDeadline deadline) {
     Function<SendAttempt, CompletableFuture<StoredMessage>> store =
         attempt ->
-            storeMessages(send, _ -> deadline.withAttempt(attempt))
+            storeAttempt(request, send, deadline.withAttempt(attempt))
                 .thenApply(results -> (StoredMessage) results.getFirst());
-    RocketMqMessage message = send.messages().getFirst();
-    SendAttempt attempt = SendAttempts.describeAttempt(request, send, message);
+    SendAttempt attempt = SendAttempts.describeAttempt(request, send);
     return recentTimers.recordHalfMessage(
         request.getConnection(),
-        message,
+        send.messages().getFirst(),
         store.apply(attempt),
-        () -> store.apply(new SendAttempt(null, attempt.bornAtMs(), attempt.timing())));
+        () ->
+            verifier
+                .probeClient(request.getConnection(), deadline)
+                .thenCompose(
+                    isWaiting -> {
+                      if (!isWaiting) {
+                        throw new RemotingException(
+                            ResponseCode.SYSTEM_ERROR,
+                            "another attempt with this UNIQ_KEY has opened a transaction, and the client did not answer a probe");
+                      }
+                      return store.apply(
+                          new SendAttempt(null, attempt.bornAtMs(), attempt.timing()));
+                    }));
+  }
+
+  private CompletableFuture<List<SendResult>> storeAttempt(
+      RemotingRequest request, SendRequest send, SendDeadline deadline) {
+    return verifier.storeAttempt(
+        request.getConnection(), deadline, current -> storeMessages(send, current));
   }
 
   private static void checkTransaction(SendRequest send, RocketMqMessage message) {
@@ -183,21 +202,18 @@ public final class SendService {
   }
 
   private CompletableFuture<List<SendResult>> storeMessages(
-      SendRequest send, Function<RocketMqMessage, SendDeadline> deadlines) {
+      SendRequest send, SendDeadline deadline) {
     RocketMqMessage first = send.messages().getFirst();
     if (first.isTransactional()) {
       return transactions.prepareMessage(
-          send.producerGroup(), convertMessage(send, first), deadlines.apply(first));
+          send.producerGroup(), convertMessage(send, first), deadline);
     }
     if (send.messages().size() == 1) {
-      return producer
-          .sendBefore(convertMessage(send, first), deadlines.apply(first))
-          .thenApply(List::of);
+      return producer.sendBefore(convertMessage(send, first), deadline).thenApply(List::of);
     }
     // Converting checks the limits, so an invalid message refuses its batch before any is sent.
     List<Message> converted =
         send.messages().stream().map(message -> convertMessage(send, message)).toList();
-    SendDeadline deadline = deadlines.apply(first);
     List<CompletableFuture<SendResult>> results =
         converted.stream().map(message -> producer.sendBefore(message, deadline)).toList();
     return ClientFuture.afterAll(gateway.getRuntime(), results)
