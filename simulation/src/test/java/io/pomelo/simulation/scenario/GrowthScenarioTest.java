@@ -235,14 +235,38 @@ class GrowthScenarioTest {
 
   @Test
   void regularTopicChangesDoNotPostponeAMove() {
-    var _ = admin.getGrowth().setGroupStatusAsync(sourceGroupId, GroupStatus.DRAINING);
-    // The first changes outdate the move's first step.
-    for (int index = 0; index < 70; index++) {
-      var _ = admin.createTopicAsync("created-" + index, 1, TopicSettings.NONE);
-      scenario.runForMs(index < 50 ? 2 : 250);
+    Scenario larger = new Scenario(3);
+    larger.workload.getChecker().expectSealedQueues();
+    AdminClient operator = new ScriptedClient(larger).client.newAdminClient();
+    int groupId =
+        larger.cluster.getControllerGroup().findLeader().orElseThrow().getConfig().groupId() == 0
+            ? 1
+            : 0;
+    List<Machine> source = larger.cluster.getBrokerGroups().get(groupId).getMachines();
+    List<Runnable> resumptions = new ArrayList<>();
+    larger.observeRequests(
+        FrameType.RESERVE_QUEUES,
+        _ -> {
+          if (resumptions.isEmpty()) {
+            source.forEach(
+                machine ->
+                    resumptions.add(
+                        machine.findInstance().orElseThrow().getProcess().pauseThreads()));
+          }
+        });
+    var _ = operator.getGrowth().setGroupStatusAsync(groupId, GroupStatus.DRAINING);
+    larger.runUntil("the source is paused", () -> !resumptions.isEmpty());
+    // This change outdates the step whose reservation the pause delays.
+    var _ = operator.createTopicAsync("first", 1, TopicSettings.NONE);
+    larger.runForMs(100);
+    resumptions.forEach(Runnable::run);
+
+    for (int index = 0; index < 12; index++) {
+      larger.runForMs(250);
+      var _ = operator.createTopicAsync("created-" + index, 1, TopicSettings.NONE);
     }
 
-    assertThat(scenario.listLogLines("Moving queues of group " + sourceGroupId)).isNotEmpty();
+    assertThat(larger.listLogLines("Moving queues of group " + groupId)).isNotEmpty();
   }
 
   @Test
