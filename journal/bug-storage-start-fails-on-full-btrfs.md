@@ -4,4 +4,5 @@
 - **Symptom:** Each start exited with "no disk space is left".
 - **Cause:** Recovery overwrites metadata files, and nothing released the reserve before the log was open.
 - **Fix:** The recovery of the identity, the vote, the state directory and the log each release a part of the reserve when they lack space, and run again.
-- **Test:** `RecoveryFaultTest#startReleasesTheReserveIfOverwritesNeedSpace` and `FullVolumeStartTest`, on a simulated file system. It has not run on btrfs.
+- **Test:** `RecoveryFaultTest#startReleasesTheReserveIfOverwritesNeedSpace` and `FullVolumeStartTest`, on a simulated file system. An independent model confirmed the fix on btrfs, and found
+  [a remaining case](bug-core-btrfs-start-fails-after-reserve.md).

@@ -29,6 +29,16 @@ import org.junit.jupiter.api.Timeout;
 class BlockedRebuildTest {
   @Test
   void snapshotThatDoesNotFitBesideTheOldStateReplacesIt() {
+    assertSnapshotReplacesOldState(BrokerGroup.DISK_BUDGET_BYTES);
+  }
+
+  /** {@link BrokerGroup} checks the budget after every step. */
+  @Test
+  void rebuildStaysWithinTheBudgetOnALargerDisk() {
+    assertSnapshotReplacesOldState(4 * BrokerGroup.DISK_BUDGET_BYTES);
+  }
+
+  private static void assertSnapshotReplacesOldState(long capacityBytes) {
     BrokerGroup brokers = new BrokerGroup();
     TopicMetadata orders =
         brokers.createTopic(
@@ -41,7 +51,7 @@ class BlockedRebuildTest {
     brokers.sendTraffic(0.3);
     SimulatedNode<Broker> follower = brokers.findFollower();
     follower.kill();
-    follower.getFileSystem().setCapacityBytes(BrokerGroup.DISK_BUDGET_BYTES);
+    follower.getFileSystem().setCapacityBytes(capacityBytes);
     brokers.sendTraffic(0.5);
 
     follower.start();

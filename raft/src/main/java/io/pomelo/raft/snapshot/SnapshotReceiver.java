@@ -108,7 +108,7 @@ public final class SnapshotReceiver {
    * download. {@code hasOldState} is false if the current state has no checkpoint.
    */
   public void poll(long headroomBytes, boolean hasOldState) {
-    isProbingSender = hasOldState && !isDiscardingState && needsSpaceOfOldState();
+    isProbingSender = hasOldState && !isDiscardingState && needsSpaceOfOldState(headroomBytes);
     if (isProbingSender && download != null && download.readableBytes >= download.files.getSize()) {
       discardOldState();
     }
@@ -134,12 +134,19 @@ public final class SnapshotReceiver {
   }
 
   /** With a log from position 0, an empty state would replay that instead of being rebuilt. */
-  private boolean needsSpaceOfOldState() {
+  private boolean needsSpaceOfOldState(long headroomBytes) {
     if (log.getStartPosition() == 0 || (download != null && download.phase == Phase.INSTALLING)) {
       return false;
     }
     long missingBytes = download == null ? 0 : download.files.getSize() - download.offset;
+    // A small snapshot frees the log sooner if it is fetched only once.
+    boolean exceedsBudget =
+        download != null
+            && missingBytes > 0
+            && download.files.getSize()
+                > Math.max(headroomBytes, context.options().minFreeDiskBytes());
     return log.isDiskFull()
+        || exceedsBudget
         || log.getAvailableDiskBytes() < missingBytes + context.options().minFreeDiskBytes();
   }
 
@@ -149,7 +156,8 @@ public final class SnapshotReceiver {
    */
   private void discardOldState() {
     LOGGER.warn(
-        "{} deletes its old state, because the disk cannot also hold the snapshot", context.name());
+        "{} deletes its old state, because the disk or its budget cannot also hold the snapshot",
+        context.name());
     isDiscardingState = true;
     Path directory = directories.allocatePath();
     new WriteQueue(executors, executors.background())

@@ -3,6 +3,7 @@ package io.pomelo.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.file.FileDamage;
 import io.pomelo.storage.file.MemoryFileSystem;
@@ -72,6 +73,21 @@ class RecoveryFaultTest {
           }
         });
     fixture.killProcess();
+
+    fixture.openLog(LogPoint.ORIGIN);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "core-btrfs-start-fails-after-reserve", message = "no disk space is left")
+  void startNeedsNoSpaceOnceTheReserveIsUsedUp() throws IOException {
+    fixture.killProcess();
+    fileSystem.delete(LogFixture.DIRECTORY.resolve("reserve"));
+    fileSystem.setFaultInjector(
+        (operation, path) -> {
+          if (operation == Operation.WRITE) {
+            throw new DiskFullException(path, null);
+          }
+        });
 
     fixture.openLog(LogPoint.ORIGIN);
   }
