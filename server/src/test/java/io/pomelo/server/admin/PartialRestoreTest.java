@@ -179,6 +179,15 @@ class PartialRestoreTest {
     assertThat(restoreGroup(1).isRemoved(6)).isFalse();
   }
 
+  @Test
+  void restoreOfOneGroupKeepsTheMarkersOfAGroupThatWasRemovedAfterTheBackup() throws IOException {
+    cluster.startCluster(2);
+    takeBackup();
+    ConcurrentTasks.runForEach(IntStream.range(0, 6).boxed().toList(), cluster::stopNode);
+
+    assertThat(restoreNodes(List.of(0, 1, 2), List.of(3, 4, 5)).isRemoved(3)).isTrue();
+  }
+
   private void awaitExclusion(int nodeId) {
     InProcessNode node = cluster.getNode(nodeId);
     InProcessCluster.awaitAssertion(
@@ -201,6 +210,11 @@ class PartialRestoreTest {
   }
 
   private ClusterDirectory restoreNodes(List<Integer> nodeIds) throws IOException {
+    return restoreNodes(nodeIds, List.of());
+  }
+
+  private ClusterDirectory restoreNodes(List<Integer> nodeIds, List<Integer> removedNodeIds)
+      throws IOException {
     ClusterDirectory target = new ClusterDirectory(directory.resolve("restore-" + ++restoreCount));
     List<Settings> settings = new ArrayList<>();
     for (int nodeId = 0; nodeId < cluster.listAddresses().size(); nodeId++) {
@@ -213,6 +227,9 @@ class PartialRestoreTest {
       }
     }
     target.writeSettings(settings);
+    for (int nodeId : removedNodeIds) {
+      target.markRemoved(nodeId);
+    }
     for (NodeConfig config :
         ClusterRestore.verifyBackup(directory.resolve("backups"), null)
             .restoreNodes(target, node -> nodeIds.contains(node.nodeId()))) {
