@@ -90,10 +90,22 @@ final class RemoteCluster implements BrokerReader, AutoCloseable {
                 + producer.getNamesrvAddr());
       }
       return queues;
-    } catch (MQClientException e) {
+    } catch (MQClientException | IllegalStateException e) {
       throw new MigrationException(
           "found no route of topic '" + topic + "' at " + producer.getNamesrvAddr(), e);
     }
+  }
+
+  /** Throws unless a topic has {@code expected}. A route can lack a broker during its failover. */
+  void checkQueues(String topic, List<MessageQueue> expected) {
+    retryCall(
+        () -> {
+          if (!listQueues(topic).equals(expected)) {
+            throw new MigrationException(
+                "the queues of topic '" + topic + "' have changed since the copy began");
+          }
+          return expected;
+        });
   }
 
   /** Returns the queues of a topic's current route, whatever their permissions, or none. */

@@ -253,11 +253,8 @@ final class TopicMirror {
 
   /** Starts each group at the first copy that it has not consumed. */
   void transferOffsets() {
-    if (!source.listQueues(topic).equals(sourceQueues)
-        || !target.listQueues(topic).equals(targetQueues)) {
-      throw new MigrationException(
-          "the queues of topic '" + topic + "' have changed since the copy began");
-    }
+    source.checkQueues(topic, sourceQueues);
+    target.checkQueues(topic, targetQueues);
     transferredOffsets = releaseConsumedCopies();
     transferredOffsets.forEach(
         (group, offsets) -> {

@@ -1,0 +1,7 @@
+# The migration could not verify certificates
+
+- **Found by:** a model that ran a migration to a secured cluster.
+- **Symptom:** With the client's options for verifying certificates, the command refused the right one, and ended with a stack trace.
+- **Cause:** Netty 4.2 checks host names by default, and `NettyRemotingClient` gives it none.
+- **Fix:** `bin/migrate-from-rocketmq` turns that check off, as it is in the Netty of RocketMQ's own release. The authority is still verified.
+- **Test:** None in the suite, which does not run the script. In one run each, a migration to a secured cluster with a leader kill completed, and one that trusted another authority failed.
