@@ -62,6 +62,8 @@ class AbandonedSendTest extends Scenario {
     var client = MQClientManager.getInstance().getOrCreateMQClientInstance(producer);
     awaitAssertion(
         () -> {
+          // A host returns to the leader only once the leader has received data from it.
+          client.getMQClientAPIImpl().getBrokerRuntimeInfo(TestCluster.getAddress(nodeId), 3000);
           client.updateTopicRouteInfoFromNameServer(TestCluster.getClusterName());
           assertThat(client.findBrokerAddressInPublish("group-" + groupId))
               .isEqualTo(TestCluster.getAddress(nodeId));
