@@ -117,10 +117,13 @@ public final class QueueSeals implements Encodable {
   }
 
   /** An ordinary removal waits for the inheritances, but an abandonment cannot. */
-  void cancelOrphanedInheritances(Topology topology) {
+  void cancelOrphanedInheritances(Topology previous, Topology next) {
     inheritancesByTopicId
         .values()
-        .removeIf(inheritance -> topology.findGroup(inheritance.sourceGroupId()) == null);
+        .removeIf(
+            inheritance ->
+                previous.findGroup(inheritance.sourceGroupId()) != null
+                    && next.findGroup(inheritance.sourceGroupId()) == null);
   }
 
   void removeTopic(int topicId) {

@@ -456,7 +456,9 @@ public final class QueueTable implements BrokerComponent {
     // The same update may give a removed queue's row to another topic.
     changedTopics.forEach(this::deleteRemovedRanges);
     changedTopics.forEach(topic -> installTopic(topic, openedPosition));
-    seals.cancelOrphanedInheritances(next.getTopology());
+    if (context.log().getFormatVersion() >= FormatVersion.V3) {
+      seals.cancelOrphanedInheritances(previous.getTopology(), next.getTopology());
+    }
     releaseUnusedRows();
     trimTimeline();
   }
