@@ -11,3 +11,6 @@
   that the copy of a send-back lacks. They are now removed.
 - **Cost:** A concurrent consumer's message can get one attempt above its limit. A pull consumer's repeated copy is dead-lettered at once if it precedes the
   connection's first heartbeat.
+- **Afterward:** Under the same load, `retryAndDeadLetter` passed 60 of 60 runs, and the orderly test 118 of 120. Both failures had two dead letters. In the
+  client's log, a repetition with under 0.5 s left timed out, and the consumer then sent another copy. By inference, the node had stored both, as in
+  [retried-stock-send-stored-twice](bug-retried-stock-send-stored-twice.md). That remains open.
