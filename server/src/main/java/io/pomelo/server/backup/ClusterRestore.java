@@ -146,7 +146,7 @@ public final class ClusterRestore {
             .filter(
                 node -> selected.stream().noneMatch(config -> config.groupId() == node.groupId()))
             .toList();
-    ClusterView view = fetchRunningCluster(cluster, backupPlan, selected);
+    ClusterView view = fetchRunningCluster(cluster, oldPlan, selected);
     boolean isControllerIntact = view != null && hasSurvivingController(view, selected);
     BootstrapPlan plan = backupPlan;
     if (view != null
@@ -198,7 +198,9 @@ public final class ClusterRestore {
     try {
       ClusterView view =
           ClusterView.fetchView(new ClusterSecurity(cluster).createConnector(selected), addresses);
-      return view.plan().hasSameOrigin(plan) ? view : null;
+      // A node that has missed its own removal still reports its role in an older topology.
+      boolean isCurrent = view.plan().topology().version() >= plan.topology().version();
+      return view.plan().hasSameOrigin(plan) && isCurrent ? view : null;
     } catch (IOException _) {
       // No other node runs.
       return null;

@@ -188,6 +188,31 @@ class PartialRestoreTest {
     assertThat(restoreNodes(List.of(0, 1, 2), List.of(3, 4, 5)).isRemoved(3)).isTrue();
   }
 
+  @Test
+  void restoreIgnoresANodeThatHasMissedItsRemoval() throws IOException {
+    cluster.startCluster(1);
+    cluster.addGroup();
+    InProcessCluster.awaitAssertion(
+        () -> assertThat(cluster.getNode(2).fetchMetadata().getGroups()).hasSize(2));
+    cluster.stopNode(2);
+    try (PomeloClient client = cluster.openClient()) {
+      client.newAdminClient().getGrowth().setGroupStatus(0, GroupStatus.DRAINING);
+    }
+    InProcessCluster.awaitAssertion(
+        () -> assertThat(cluster.getNode(3).fetchMetadata().getGroups()).hasSize(1));
+    ConcurrentTasks.runForEach(List.of(0, 1), cluster::stopNode);
+    InProcessCluster.awaitAssertion(
+        () ->
+            new ClusterBackup(cluster.fetchView(3), directory.resolve("backups"), 64 << 20)
+                .takeBackup(1));
+    cluster.startNode(2);
+
+    restoreGroup(1);
+
+    assertThat(cluster.getNode(3).fetchStatus().plan().topology().groups()).hasSize(1);
+    InProcessCluster.awaitAssertion(() -> cluster.fetchView(3).getLeader(ClusterView.CONTROLLER));
+  }
+
   private void awaitExclusion(int nodeId) {
     InProcessNode node = cluster.getNode(nodeId);
     InProcessCluster.awaitAssertion(
