@@ -10,6 +10,8 @@
 - **`RequestSequenceTest`, cause partly known:** three other small sends were refused by the same node in one second, each after 2.0 s. A running event
   loop refuses at 1.6 s, so the loop had stalled, while the test pool had at least 71 threads. Refusing is then correct, because a request does not state its timeout.
   The refusal wrongly named buffer space, and now does so only if the budget is exceeded. `SendScheduler` and its limit were already in 0.2.0.
+- **Common cause, fixed:** the tests were configured to run ten at once, but JUnit's fork-join pool added a thread for each blocked one, and ran them all. In one build at a
+  load average of 100, eight timed out in their first 25 s. They now use a pool of the configured size.
 - **Stalls measured:** stack samples of six nodes on three cores showed stalls of up to 1.35 s, nearly all while a node initialized Jackson for its
   first route. Whether that was the stall in the failed build is unknown.
 - **`FieldParityTest.retryAndDeadLetter`, one cause fixed:** see [remoting-repeated-copy-restarts-attempts](bug-remoting-repeated-copy-restarts-attempts.md).

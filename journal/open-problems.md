@@ -1,52 +1,46 @@
 # Open problems
 
-The state of 0.3.0, which is not released. "By reading" marks what no run has confirmed. Independent models reproduced 147 bugs in 0.2.0, and 73 more
-while those were being fixed. [runs-0.2.md](runs-0.2.md) has the speed of 0.2.0, including its unexplained stalls at high rates.
+The state of 0.3.0, which is not released. "By reading" marks what no run has confirmed. Independent models reproduced 147 bugs in 0.2.0, and over 100 more
+while those were being fixed. [runs-0.2.md](runs-0.2.md) has the speed of 0.2.0, including its unexplained stalls at high rates, and [fix-costs.md](fix-costs.md) what the fixes cost.
 
 ## Open bugs
 
-| Bug | State | Test that is expected to fail |
-|---|---|---|
-| [migration-omits-pop-messages](bug-migration-omits-pop-messages.md) | Open without an attempt | **Missing** |
-| [migration-omits-added-queues](bug-migration-omits-added-queues.md) | Open without an attempt | **Missing** |
-| [grpc-checks-go-to-producers-without-checker](bug-grpc-checks-go-to-producers-without-checker.md) | Partly fixed | **Missing** |
-| [remoting-restarted-client-with-slow-clock-refused](bug-remoting-restarted-client-with-slow-clock-refused.md) | Open without an attempt | Yes |
-| [recovery-returning-node-erases-abandoned-entries](bug-recovery-returning-node-erases-abandoned-entries.md) | Partly fixed | Yes |
-| [restore-second-group-restore-ignores-addresses](bug-restore-second-group-restore-ignores-addresses.md) | Open after a failed attempt | Yes |
-| [remoting-calls-share-transaction](bug-remoting-calls-share-transaction.md) | Partly fixed | Yes |
-| [remoting-lite-pull-commit-ignored-after-replay](bug-remoting-lite-pull-commit-ignored-after-replay.md) | Open without an attempt | **Missing** |
-| [remoting-resumed-orderly-member-leaves-gap](bug-remoting-resumed-orderly-member-leaves-gap.md) | Open without an attempt | **Missing** |
-| [remoting-seek-after-old-reset-skips](bug-remoting-seek-after-old-reset-skips.md) | Open without an attempt | **Missing** |
-| [remoting-shared-client-broadcast-skips-new-topic](bug-remoting-shared-client-broadcast-skips-new-topic.md) | Open without an attempt | **Missing** |
-| [broker-invented-timer-handle-accepted](bug-broker-invented-timer-handle-accepted.md) | Open without an attempt | Yes |
-| [broker-pending-timers-fill-disk](bug-broker-pending-timers-fill-disk.md) | Open without an attempt | Yes |
-| [cli-timer-count-exceeds-range](bug-cli-timer-count-exceeds-range.md) | Open without an attempt | Yes |
-| [damaged-marker-and-last-entry-lose-entry](bug-damaged-marker-and-last-entry-lose-entry.md) | Open without an attempt | Yes |
-| [growth-commit-order-waits-after-split](bug-growth-commit-order-waits-after-split.md) | Open without an attempt | Yes |
-| [growth-open-transaction-exhausts-quota](bug-growth-open-transaction-exhausts-quota.md) | Partly fixed | Yes |
-| [growth-timer-overlaps-key-across-seal](bug-growth-timer-overlaps-key-across-seal.md) | Open without an attempt | Yes |
-| [grpc-crash-loop-never-dead-letters](bug-grpc-crash-loop-never-dead-letters.md) | Partly fixed | Yes |
-| [grpc-hung-fifo-listener-blocks-other-keys](bug-grpc-hung-fifo-listener-blocks-other-keys.md) | Open after a failed attempt | Yes |
-| [grpc-idle-client-pins-queues](bug-grpc-idle-client-pins-queues.md) | Open without an attempt | Yes |
-| [grpc-stale-fifo-copies](bug-grpc-stale-fifo-copies.md) | Partly fixed | Yes |
-| [history-recalled-timer-delivered](bug-history-recalled-timer-delivered.md) | Partly fixed | Yes |
-| [namespaces-share-topics](bug-namespaces-share-topics.md) | Open without an attempt | Yes |
-| [outside-remoting-restarted-producer-gets-no-checks](bug-outside-remoting-restarted-producer-gets-no-checks.md) | Open without an attempt | Yes |
-| [outside-remoting-vip-channel-fails](bug-outside-remoting-vip-channel-fails.md) | Fixed for producers; open after a failed attempt for consumers | Yes |
-| [recovery-promoted-controller-awaits-removed-group](bug-recovery-promoted-controller-awaits-removed-group.md) | Open without an attempt | Yes |
-| [remoting-delayed-send-stored-late](bug-remoting-delayed-send-stored-late.md) | Partly fixed | Yes |
-| [retried-stock-send-stored-twice](bug-retried-stock-send-stored-twice.md) | Partly fixed | Yes |
-| [rollback-without-witness-loses-entries](bug-rollback-without-witness-loses-entries.md) | Open without an attempt | Yes |
-| [security-message-quota-overdraft-blocks-sends](bug-security-message-quota-overdraft-blocks-sends.md) | Open without an attempt | Yes |
-| [storage-lowered-disk-budget-refuses-sends](bug-storage-lowered-disk-budget-refuses-sends.md) | Open without an attempt | Yes |
-| [storage-start-fails-on-full-btrfs](bug-storage-start-fails-on-full-btrfs.md) | Open without an attempt | Yes |
+Each has a test that is expected to fail.
+
+| Bug | State |
+|---|---|
+| [rollback-without-witness-loses-entries](bug-rollback-without-witness-loses-entries.md) | Open after a failed attempt |
+| [storage-stale-block-served-as-another-message](bug-storage-stale-block-served-as-another-message.md) | Partly fixed |
+| [remoting-recreated-topic-skipped](bug-remoting-recreated-topic-skipped.md) | Partly fixed |
+| [remoting-broadcast-skips-after-restore](bug-remoting-broadcast-skips-after-restore.md) | Partly fixed; shares the test of the previous bug |
+| [history-recalled-timer-delivered](bug-history-recalled-timer-delivered.md) | Partly fixed, and a further attempt failed |
+| [retried-stock-send-stored-twice](bug-retried-stock-send-stored-twice.md) | Partly fixed |
+| [grpc-stale-fifo-copies](bug-grpc-stale-fifo-copies.md) | Partly fixed |
+| [remoting-growth-reorders-selectors-and-broadcasts](bug-remoting-growth-reorders-selectors-and-broadcasts.md) | Selectors have no fix; broadcast order is open without an attempt |
+| [growth-commit-order-waits-after-split](bug-growth-commit-order-waits-after-split.md) | Open without an attempt |
+| [growth-timer-overlaps-key-across-seal](bug-growth-timer-overlaps-key-across-seal.md) | Partly fixed |
+| [core-redelivery-overlaps-key-in-drop-topic](bug-core-redelivery-overlaps-key-in-drop-topic.md) | Partly fixed |
+| [broker-slow-clock-expires-new-data](bug-broker-slow-clock-expires-new-data.md) | Partly fixed |
+| [security-deleted-credential-returns-after-crash](bug-security-deleted-credential-returns-after-crash.md) | Partly fixed |
+| [security-trial-restore-drops-authentication](bug-security-trial-restore-drops-authentication.md) | Partly fixed |
+| [recovery-promotion-drops-added-group](bug-recovery-promotion-drops-added-group.md) | Partly fixed |
+| [growth-open-transaction-exhausts-quota](bug-growth-open-transaction-exhausts-quota.md) | Partly fixed |
+| [remoting-open-transaction-blocks-other-keys](bug-remoting-open-transaction-blocks-other-keys.md) | Partly fixed; its file shows why the rest has no fix |
+| [remoting-timers-wait-for-route-query](bug-remoting-timers-wait-for-route-query.md) | Partly fixed |
+| [remoting-new-queues-wait-for-rebalance](bug-remoting-new-queues-wait-for-rebalance.md) | Partly fixed; shares the test of the previous bug |
+| [grpc-simple-consumer-waits-for-silent-node](bug-grpc-simple-consumer-waits-for-silent-node.md) | Partly fixed |
+| [core-btrfs-start-fails-after-reserve](bug-core-btrfs-start-fails-after-reserve.md) | Open without an attempt |
+| [outside-remoting-restarted-producer-gets-no-checks](bug-outside-remoting-restarted-producer-gets-no-checks.md) | Open without an attempt |
+| [outside-remoting-vip-channel-fails](bug-outside-remoting-vip-channel-fails.md) | Fixed for producers; open after a failed attempt for consumers |
+| [remoting-lite-pull-commit-ignored-after-replay](bug-remoting-lite-pull-commit-ignored-after-replay.md) | Partly fixed |
 
 ## Fixed, with a remaining case
 
 The first case passes. The bug's file names a further one, mostly by reading, that has no test.
 
+[broker-copied-start-skips-under-skew](bug-broker-copied-start-skips-under-skew.md),
 [broker-deleted-topic-keeps-disk-space](bug-broker-deleted-topic-keeps-disk-space.md),
-[broker-slow-clock-expires-new-data](bug-broker-slow-clock-expires-new-data.md),
+[broker-invented-timer-handle-accepted](bug-broker-invented-timer-handle-accepted.md),
 [broker-slow-consumers-delay-other-timers](bug-broker-slow-consumers-delay-other-timers.md),
 [client-spring-after-commit-send-lost](bug-client-spring-after-commit-send-lost.md),
 [growth-blocking-transaction-not-listed](bug-growth-blocking-transaction-not-listed.md),
@@ -55,71 +49,130 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 [history-refused-send-delivered](bug-history-refused-send-delivered.md),
 [outside-deleted-topic-retries-reach-new-topic](bug-outside-deleted-topic-retries-reach-new-topic.md),
 [outside-remoting-broadcast-skips-new-topic](bug-outside-remoting-broadcast-skips-new-topic.md),
-[recovery-promotion-drops-added-group](bug-recovery-promotion-drops-added-group.md),
-[remoting-broadcast-reset-refuses-sends](bug-remoting-broadcast-reset-refuses-sends.md),
-[remoting-open-transaction-blocks-other-keys](bug-remoting-open-transaction-blocks-other-keys.md),
-[remoting-recreated-topic-skipped](bug-remoting-recreated-topic-skipped.md),
+[raft-manifest-exceeds-frame](bug-raft-manifest-exceeds-frame.md),
+[recovery-returning-node-erases-abandoned-entries](bug-recovery-returning-node-erases-abandoned-entries.md),
+[remoting-calls-share-transaction](bug-remoting-calls-share-transaction.md),
+[remoting-delayed-send-stored-late](bug-remoting-delayed-send-stored-late.md),
+[remoting-mqadmin-reset-after-split-reorders](bug-remoting-mqadmin-reset-after-split-reorders.md),
+[remoting-restarted-client-with-slow-clock-refused](bug-remoting-restarted-client-with-slow-clock-refused.md),
 [remoting-restarted-consumer-cannot-unlock](bug-remoting-restarted-consumer-cannot-unlock.md),
-[remoting-search-by-time-skips-later-messages](bug-remoting-search-by-time-skips-later-messages.md),
-[security-deleted-credential-returns-after-crash](bug-security-deleted-credential-returns-after-crash.md),
-[security-trial-restore-drops-authentication](bug-security-trial-restore-drops-authentication.md),
-[storage-damaged-range-not-released-election-storm](bug-storage-damaged-range-not-released-election-storm.md),
-[storage-stale-block-served-as-another-message](bug-storage-stale-block-served-as-another-message.md).
+[restore-draining-group-starts-second-controller](bug-restore-draining-group-starts-second-controller.md),
+[restore-stale-group-acknowledges-lost-sends](bug-restore-stale-group-acknowledges-lost-sends.md),
+[security-peer-handshakes-slow-replica](bug-security-peer-handshakes-slow-replica.md),
+[storage-lowered-disk-budget-refuses-sends](bug-storage-lowered-disk-budget-refuses-sends.md),
+[storage-rebuild-exceeds-disk-budget](bug-storage-rebuild-exceeds-disk-budget.md).
 
 ## Older bugs
 
 | Ids | Subject | State |
 |---|---|---|
-| K2, K5, K12, K25 | Remoting delays by one clock; an unverified rebuilt node; a missed subscription; a replay's quota | Fixed |
-| K1, K3, K4 | Stock sends stored twice or late; stale gRPC FIFO copies | K1 and K3 are partly fixed, and K4 is open without an attempt; see above |
-| K6, K7, K8, K14, K17, K23 | Rollback without a witness; damaged markers; timers at a split; namespaces; invented handles; timers fill the disk | Open without an attempt; see above |
-| K9, K10, K31 | Remoting order across growth; Remoting offsets after a restore; disk budget and unreadable metadata | Reused queue ids and push consumers were changed by reading, and the metadata is fixed. The rest is not tried |
-| K18 | Late timers of stock consumers | Open, without a test. gRPC timers were 7.6 s late after all nodes were killed |
-| K11, K13, K15, K16 | Starts at the latest under skew; old clients and queue generations; searches that omit messages; the migration's limits | Not tried |
-| K19 to K22 | Late native timers: two simulator seeds, overlapping faults, repeated crashes and stalled disks | Not tried. On three shared cores, a burst of 3.3 million was 9.1 s late, as on 0.2.0 |
-| K24, K26 to K30 | Refusals during compaction or a group's outage; unfair overload; partly cut-off Remoting members; hung calls | Not tried |
-| K32 to K34 | Peer handshakes on the replica thread; forged dead letters; secrets in the clear | Not tried |
+| K2, K5, K7, K12, K14, K23, K25 | Remoting delays by one clock; an unverified rebuilt node; damaged markers; a missed subscription; namespaces; timers fill the disk; a replay's quota | Fixed |
+| K4, K17, K31, K32, K33 | Stock sends stored late; invented handles; a catch-up's disk use; peer handshakes; forged dead letters | Fixed, with a remaining case. An unverified dead letter's content cannot be checked |
+| K1, K3, K8, K9, K10, K18 | Stock sends stored twice; stale gRPC FIFO copies; timers at a split; Remoting order across growth, and offsets after a restore; late timers of stock consumers | Partly fixed; see above. A gRPC FIFO consumer is also still slow on one key, which only the [independent check](independent-check.md) shows |
+| K6 | A rollback without a witness | Open after a failed attempt |
+| K11, K13, K15, K16 | Starts at the latest; old clients and nodes; searches that omit messages; the migration's limits | Fixed: clock skew, nodes that are too old, the search by time (by reading), and the migration's omissions. Not tried: K11's Remoting clauses, 1,023 queue generations, and the 5 s scan of `KEYS` |
+| K19 to K22 | Late native timers: two simulator seeds, overlapping faults, repeated crashes and stalled disks | Not tried. On saturated cores under faults, native timers were 5 to 18 s late, and not all were traced |
+| K24, K26 to K30 | Refusals during compaction or a group's outage; unfair overload; partly cut-off Remoting members; hung calls | Not tried, except that K29's 50 s are now 30, and a brief outage no longer refuses other groups' sends |
+| K34 | Secrets in the clear, revocation and replays | No change; [security-limits.md](security-limits.md) has the reasons |
 | V1 to V4 | [The console](bug-console-reports.md) | Fixed |
-| W1 to W3 | Tests that hang or fail by chance | The hang, the ports and `BroadcastSequenceTest` are fixed. The second dead letter was not reproduced, and one cause is fixed. See below for the rest |
-| W4 to W8 | Weakened checks | A stricter timer bound for W6 passed 1,000 seeds on 276302ac, but is not merged. The rest is not tried |
+| W1 to W3 | Tests that hang or fail by chance | Fixed, except as listed below |
+| W4 to W6 | Weakened checks of stock clients, and of the simulator's timer bound | Restored. The simulator still checks I3 on no snapshot receiver after a flipped bit |
+| W7, W8 | Checks after a seal and of long replays; untested cases | `compare-peers` is strict for Pomelo, and migration scenarios run in CI. The rest is not tried |
+| C1 to C20, L1 to L39 | Contradictions and caveats in the documents | Sorted in [caveats.md](caveats.md) |
 
 ## Unconfirmed
 
-- U2, U4, U5, U7 to U9, U13, U14, U16 and U20, and parts of U3, U6, U10, U12 and U19, were reproduced, and are among the named bugs.
-- Not tried: lost or miscounted retries in a migration (U1), its quota and packaging (U17), a retry that passes a filter (U3), an inherited deleted subscription (U6),
-  a manifest above one frame (U10), unaccounted memory (U11), recursion in recovery (U12), lateness on saturated machines (U15), the Node.js logger (U18),
-  and an unclosed `EmbeddedBroker` (U19).
-- By reading, in gRPC: a disconnect counts as an attempt for merely cached messages (`ReceiptTable.expireAllReceipts`); a push consumer cannot extend its invisibility;
-  a push consumer keeps its old FIFO mode; and only Node.js is exempt from pings.
-- By reading, in the core: `InspectionService.getLocation` ignores reused queue ids; `transaction list` shows an empty key for an unreadable record; and retries
-  may have 48 KiB of properties without a check of the format version, which 0.2.0 may reject.
-- By reading, `GroupExclusion` begins only when the restored controller answers, and below format version 3 it ends at a change of leader.
+- U2, U4 to U9, U13, U14, U16, U17 and U20, and parts of U1, U3, U10, U12 and U19, were reproduced, and are among the named bugs. A retry that passes a later filter (U3) is intended.
+  The recursion of U12, and U18, were removed by reading.
+- Not reproduced: U1's lost retries, in six loaded migrations with leader kills.
+- Not tried: unaccounted memory (U11), lateness on saturated machines (U15), an unclosed `EmbeddedBroker` (U19), and pings of gRPC clients other than Java's and Node.js's.
+- By reading, in the core: `transaction list` shows an empty key for an unreadable record; retries may have 48 KiB of properties without a check of the format version; a split during a reset may leave a gap;
+  a `drop` topic can be refused on disks at 95% of the budget; and redelivering letters of a `drop` topic together with others may deliver some twice.
+- By reading, in the connectors: a tool's `updateConsumeOffset` on a locked queue succeeds without effect, and one topic's waiting gRPC retries may stall another topic.
+- Seen once: a paused lite-pull consumer that sought after a reset received nothing; a snapshot's sender lost its checkpoint, and logged a false `CorruptionException`;
+  and at format version 2, a start at the latest and a reset each left gaps under faults.
 
 ## Checks that are missing
 
-- On 276302ac, 141 of the first 147 reproducers and 53 of the next 66 passed. Of the others, 17 showed their bug, and two ended in a harness error, because they reject the fix.
-  That of storage-stale-block-served-as-another-message passes only in a changed, weaker form. No later commit has had such a run, and no later fix an independent attempt to break it.
-- `OffsetSequenceTest.searchByTimeIncludesAnOverdueTimer` passes without its fix.
-- No independent attempt was made to break the gRPC consumer fixes, the disk and retention fixes, or the fixes of the regressions. In every other area, such an attempt covered only some fixes.
-- Many tests of Remoting offsets, of memory limits, and of the regressions were not run without their fixes.
-- The cost of the fixes is measured only for `check-back-storm`, in three alternating runs of 5a480dc3 and 276302ac on 32 cores. Disk writes rose from 76, 77 and 77 MiB/s
-  to 119 in each run. Node CPU per message went from 22.4, 22.3 and 21.7 µs to 23.1, 26.2 and 22.6, and the acknowledgement p99 from 16.2, 16.5 and 16.3 ms to 16.3, 17.2 and 17.1.
-  No run had a failed send or a violation.
+- On 41f3c417, 140 of the 147 reproducers passed. Five showed their bug, of which grpc-idle-client-pins-queues and security-message-quota-overdraft-blocks-sends have passed since. Two end in a harness error,
+  because they reject a fix. `LostWriteTest` replaces that of storage-stale-block-served-as-another-message. That of storage-snapshot-fills-disk-and-never-ends exceeds the new limit on timers, and passes with a
+  `--backlog-quota` for their topic; no second reader has checked that. The scripts of the 73 bugs that were found next are lost, and only their tests remain.
+- 500 new simulator seeds, and 300 with growth, passed on 41f3c417. There is no run of 10,000, and no data fixture of format version 3.
+- No independent attempt was made to break the fixes of the migration, of Remoting sends, of quotas and disk budgets, of snapshot manifests, or those that answered such attempts.
+- Many tests of Remoting offsets and of memory limits, three of send quotas, and that of a lowered disk budget were not run without their fixes. The fix of
+  [the migration's certificates](bug-migration-cannot-verify-certificates.md) has no test, and that of [a promotion's refusal](bug-recovery-promotion-refused-by-unready-leader.md) no deterministic one.
 - Rolling upgrades from 0.1.0 and 0.2.0 had no violation and no failed send on ad5cc537, but only at 2,000 messages/s on one group.
-- There is no data fixture of format version 3, and no large run of new simulator seeds.
-- [test-changes.md](test-changes.md) lists the tests that became weaker. `FailureCopyTest` now derives its size from the message id's length, without a second reader.
-  The fix of [a promotion's refusal](bug-recovery-promotion-refused-by-unready-leader.md) has no deterministic test.
+- `MigrationTest`, which is outside CI, reports late timers on four cores, as it did before the fixes.
+- [test-changes.md](test-changes.md) lists the tests that became weaker.
 - `OverloadScenarioTest.overloadWithOneFollowerDownKeepsGoodputAndPunctuality` passes with its seed, but 2 of 6 seeds exceed its limit. Smaller commit windows lost goodput.
-- `RequestSequenceTest` can [still fail under load](bug-remoting-tests-fail-under-load.md). `FieldParityTest.retryAndDeadLetter` and
-  `PushConsumerScenarioTest.orderlyConsumerDeadLettersAfterItsLastAttempt` have failed under load, for unknown reasons. No full `.ci/run` has passed after 276302ac.
-- Due: a full `.ci/run`; the cause of the failure of [a second restore](bug-restore-second-group-restore-ignores-addresses.md), and a second reader for its new mark;
-  a run of the corrected `RestoreTest` and `ExtremeOperationsTest`; and a run of the new case of `GroupRemovalGuardTest` without its fix.
-- The five newest disk and retention fixes have not run on real processes. The two reproducers of a restore beside an added group last passed before `ClusterRestore` was reverted.
-- The open bugs marked **Missing**, K18 and most remaining cases need a test that is expected to fail.
-- Of the test and simulator classes with lines removed or changed since 5a480dc3, 2 are not named in [test-changes.md](test-changes.md). A second reader must confirm that each is covered.
+- Some Remoting tests [fail on an overloaded machine](bug-remoting-tests-fail-under-load.md). `orderlyConsumerDeadLettersAfterItsLastAttempt` got two dead letters in 2 of 120 such runs, probably by K1.
 
 ## Fixed
 
+[broadcast-sequence-test-fills-sealed-queue](bug-broadcast-sequence-test-fills-sealed-queue.md),
+[broker-clock-step-expires-sessions](bug-broker-clock-step-expires-sessions.md),
+[broker-deleted-message-located-in-new-queue](bug-broker-deleted-message-located-in-new-queue.md),
+[broker-pending-timers-fill-disk](bug-broker-pending-timers-fill-disk.md),
+[cli-start-fails-for-replacement](bug-cli-start-fails-for-replacement.md),
+[cli-timer-count-exceeds-range](bug-cli-timer-count-exceeds-range.md),
+[core-pending-timers-stop-drop-topic](bug-core-pending-timers-stop-drop-topic.md),
+[core-restart-expires-released-message](bug-core-restart-expires-released-message.md),
+[damaged-marker-and-last-entry-lose-entry](bug-damaged-marker-and-last-entry-lose-entry.md),
+[growth-inheritance-restores-deleted-subscription](bug-growth-inheritance-restores-deleted-subscription.md),
+[growth-latest-reader-skips-after-early-commit](bug-growth-latest-reader-skips-after-early-commit.md),
+[growth-latest-reader-skips-waiting-message](bug-growth-latest-reader-skips-waiting-message.md),
+[growth-topic-changes-postpone-move](bug-growth-topic-changes-postpone-move.md),
+[grpc-checks-go-to-producers-without-checker](bug-grpc-checks-go-to-producers-without-checker.md),
+[grpc-clean-close-dead-letters-unhandled](bug-grpc-clean-close-dead-letters-unhandled.md),
+[grpc-crash-loop-never-dead-letters](bug-grpc-crash-loop-never-dead-letters.md),
+[grpc-elected-stream-gets-no-checks](bug-grpc-elected-stream-gets-no-checks.md),
+[grpc-empty-poll-hides-refused-filter](bug-grpc-empty-poll-hides-refused-filter.md),
+[grpc-hung-fifo-listener-blocks-other-keys](bug-grpc-hung-fifo-listener-blocks-other-keys.md),
+[grpc-idle-client-pins-queues](bug-grpc-idle-client-pins-queues.md),
+[grpc-metadata-timeout-fails-client-start](bug-grpc-metadata-timeout-fails-client-start.md),
+[history-other-group-outage-drops-backlog](bug-history-other-group-outage-drops-backlog.md),
+[history-redelivered-letter-dropped-by-quota](bug-history-redelivered-letter-dropped-by-quota.md),
+[history-three-groups-report-false-outage](bug-history-three-groups-report-false-outage.md),
+[history-waiting-message-expires-after-split](bug-history-waiting-message-expires-after-split.md),
+[migration-cannot-verify-certificates](bug-migration-cannot-verify-certificates.md),
+[migration-exceeds-backlog-quota](bug-migration-exceeds-backlog-quota.md),
+[migration-loses-attempt-count](bug-migration-loses-attempt-count.md),
+[migration-misses-late-timers](bug-migration-misses-late-timers.md),
+[migration-omits-added-queues](bug-migration-omits-added-queues.md),
+[migration-omits-dead-letters](bug-migration-omits-dead-letters.md),
+[migration-omits-pop-messages](bug-migration-omits-pop-messages.md),
+[namespaces-share-topics](bug-namespaces-share-topics.md),
+[recovery-promoted-controller-awaits-removed-group](bug-recovery-promoted-controller-awaits-removed-group.md),
+[recovery-promotion-refused-by-unready-leader](bug-recovery-promotion-refused-by-unready-leader.md),
+[recovery-restored-group-reuses-subscription-sequences](bug-recovery-restored-group-reuses-subscription-sequences.md),
+[remoting-abandoned-pull-swallows-reset](bug-remoting-abandoned-pull-swallows-reset.md),
+[remoting-broadcast-reset-refuses-sends](bug-remoting-broadcast-reset-refuses-sends.md),
+[remoting-lite-pull-before-heartbeat-skips-successor](bug-remoting-lite-pull-before-heartbeat-skips-successor.md),
+[remoting-mqadmin-4-cluster-list-throws](bug-remoting-mqadmin-4-cluster-list-throws.md),
+[remoting-overdue-timer-store-time](bug-remoting-overdue-timer-store-time.md),
+[remoting-pull-consumer-moved-after-finished-reset](bug-remoting-pull-consumer-moved-after-finished-reset.md),
+[remoting-range-query-undoes-restore](bug-remoting-range-query-undoes-restore.md),
+[remoting-repeated-copy-restarts-attempts](bug-remoting-repeated-copy-restarts-attempts.md),
+[remoting-resumed-orderly-member-leaves-gap](bug-remoting-resumed-orderly-member-leaves-gap.md),
+[remoting-search-by-time-skips-later-messages](bug-remoting-search-by-time-skips-later-messages.md),
+[remoting-seek-after-old-reset-skips](bug-remoting-seek-after-old-reset-skips.md),
+[remoting-shared-client-broadcast-skips-new-topic](bug-remoting-shared-client-broadcast-skips-new-topic.md),
+[restore-controller-member-diverges](bug-restore-controller-member-diverges.md),
+[restore-marks-running-group-removed](bug-restore-marks-running-group-removed.md),
+[restore-promotion-prefers-backup-to-survivor](bug-restore-promotion-prefers-backup-to-survivor.md),
+[restore-second-group-restore-ignores-addresses](bug-restore-second-group-restore-ignores-addresses.md),
+[restore-trusts-removed-node](bug-restore-trusts-removed-node.md),
+[security-message-quota-overdraft-blocks-sends](bug-security-message-quota-overdraft-blocks-sends.md),
+[security-unverified-dead-letter-reaches-any-topic](bug-security-unverified-dead-letter-reaches-any-topic.md),
+[storage-crash-leaves-log-undeletable](bug-storage-crash-leaves-log-undeletable.md),
+[storage-damaged-range-not-released-election-storm](bug-storage-damaged-range-not-released-election-storm.md),
+[storage-deleted-reserve-is-not-restored](bug-storage-deleted-reserve-is-not-restored.md),
+[storage-missing-index-file-blocks-snapshot](bug-storage-missing-index-file-blocks-snapshot.md),
+[storage-one-enospc-erases-history](bug-storage-one-enospc-erases-history.md),
+[storage-start-fails-on-full-btrfs](bug-storage-start-fails-on-full-btrfs.md),
+[test-ports-collide](bug-test-ports-collide.md),
+[two-dead-letters-of-one-message](bug-two-dead-letters-of-one-message.md),
+[upgrade-remove-group-stops-old-nodes](bug-upgrade-remove-group-stops-old-nodes.md),
 [restore-added-group-acknowledges-lost-sends](bug-restore-added-group-acknowledges-lost-sends.md),
 [restore-controller-awaits-added-group](bug-restore-controller-awaits-added-group.md),
 [broker-leader-change-ends-replay-allowance](bug-broker-leader-change-ends-replay-allowance.md),

@@ -1,0 +1,18 @@
+# What the fixes of 0.3.0 cost
+
+Each comparison alternated 5a480dc3 (0.2.0) and a later commit three times, on an otherwise idle machine with 32 cores. A cell lists the runs in their order.
+No run had a failed send or a violation. Later commits, and `timer-burst`, have not been measured.
+
+| Case, commit | Figure | 0.2.0 | With the fixes |
+|---|---|---|---|
+| `check-back-storm`, 276302ac | Disk writes, MiB/s | 76, 77, 77 | 119, 119, 119 |
+| | Node CPU, µs a message | 22.4, 22.3, 21.7 | 23.1, 26.2, 22.6 |
+| | Acknowledgement p99, ms | 16.2, 16.5, 16.3 | 16.3, 17.2, 17.1 |
+| `flash-sale --rate=29200 --warm-up=24s --duration=20s`, 8cf79d23 | Disk writes, MiB/s | 119, 199, 199 | 202, 207, 208 |
+| | Node CPU, µs a message | 65.0, 48.4, 42.5 | 66.2, 42.1, 46.1 |
+| | Acknowledgement p99, ms | 2,466, 16.5, 15.6 | 55.6, 15.5, 16.3 |
+| `kill-leader --rate=29200`, 8cf79d23 | Disk writes, MiB/s | 112, 135, 132 | 187, 197, 197 |
+| | Node CPU, µs a message | 120.5, 103.2, 107.1 | 132.7, 108.4, 121.0 |
+| | Time until sends resume, ms | 942, 449, 523 | 2,768, 529, 521 |
+
+In the first pair of the last two cases, the host stole 11 to 33% of the CPU time. In the others, it stole at most 0.3%. The added writes are probably the erasure of recycled segments.
