@@ -206,3 +206,50 @@ Another model that wrote none of them read the changes after 276302ac.
 | `FailureCopyTest` | The properties are 2 bytes larger, and one more must be refused | Stricter |
 
 The changes to `BlockedRebuildTest`, `PromotionTest`, `GroupRemovalGuardTest` and `InProcessNode` are mechanical, and `SendRefusalTest` lost only its mark.
+
+## Second reading of the changes since b76fbab8
+
+A model that wrote none of them compared each test with its version on b76fbab8, or with its first version if it is newer. It read them and ran none.
+The history checker in `bench` lost no line.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SendAttemptTest`: restart with an earlier clock | An expected failure that required the first attempt to be stored became a test in `RepeatedSendTest` that requires its refusal, and a stored retry | **Weaker**: the remaining refusal counts as correct. An expected failure with the old assertion would restore it |
+| `RepeatedSendTest`: attempts of a half message | The first attempt is unacknowledged. After an acknowledged one, a second test has an abandoned attempt refused, and a waiting client's retry is an expected failure | **Weaker about duplicates**, and stricter about loss. [No rule avoids both](bug-remoting-calls-share-transaction.md) |
+| `SelfAssignmentTest`: pull consumer after a reset (new) | The commit that must be refused is above the group's offset instead of below it. A new test requires that a lower one counts | **Weaker**: an outdated commit may now undo a forward reset. The old expectation made [another consumer skip messages](bug-remoting-pull-consumer-moved-after-finished-reset.md) |
+| `OffsetSequenceTest`: lite-pull replay (new) | The replay may arrive in two parts with a commit between them, and an outdated report must be ignored | **Weaker about progress**, and stricter about the reset. An expected failure keeps the old steps, for one message |
+| `RestoreTest` | A third consumer, and a sleep of 2 s before the restored nodes start | Stricter about broadcast consumers, but **weaker in timing**: the two earlier consumers needed no sleep. A case with only those and no sleep would restore it |
+| `MigrationTest`: selected queues, delay levels and retries | Moved to `MigrationScenarioTest`, which CI runs. It has two brokers, a raw send-back and a timer of 20 s instead of 12, and no longer expects "Moved 3 pending" | The same exact deliveries, but **weaker guard**: the delay level and the timer may fire on the source and move as backlog. Longer delays and the count would restore it |
+| Remoting tests: `junit-platform.properties` | Ten run at a time on 32 cores, as configured, instead of all | **Weaker**: less load on the shared cluster. Assertions and timeouts are the same |
+| `CodecPropertyTest` | Six more types may decode from a prefix | **Weaker for these**, as their optional last fields require |
+| Simulator: restarts of outdated nodes | While a group is not active, every node below the controller's format version is restarted, instead of only one that has joined the controller | **Slightly weaker** about P4, because each restart excuses late timers. This happens only after the random faults. Restarting only the nodes that the removal needs would restore it |
+| `SplitTopic` | Runs for 2 s before it plans any reset | The same assertions, but **narrower**: none of these resets now begins right after a split, including that of `resetChangesNothingIfACallDoesNotReturn` |
+| `MajorityLossTest` | The refused message has a fixed `UNIQ_KEY` | The same code, but **narrower**: a generated key, which stock clients send, can now get code 1 instead of 14 |
+| `AbandonedSendTest` | Contacts each leader while it waits for the route | The same assertions, but **narrower**: the route need not return to the leader without that request |
+| `OffsetSequenceTest`: seek after a reset, offset of a deleted topic (new) | Pulls have the lite-pull flag, as that client's do | **Narrower**: they no longer cover a `DefaultMQPullConsumer`, which may keep a deleted topic's offset. The second test has one more assertion |
+| `OffsetSequenceTest`: stopped broadcast group (new) | Waits until the controller knows the group, and expects the reset's refusal | As strict about the subscription, but **narrower**: no reset precedes the controller's record |
+| `MemoryScenarioTest`: waiting move | Waits for the group's removal, and stops its nodes before the final check | Stricter about the removal, and **narrower**: those nodes are not checked |
+| `GrowthTest`: group that no longer exists | Uses the new request `ABANDON_GROUPS` at format version 3 | Stricter: it checks two refusals and the resulting metadata. **Narrower**: no case has an earlier version |
+| `OffsetSequenceTest`: new topic, lock in a rebalance (new) | The raw client reports and answers as a stock one does, and follows one empty response | As strict: the same messages and lock |
+| `RepeatedSendTest`, `RawClient` | Clients answer probes, unless their attempt is abandoned | As strict: the attempt with a short timeout still comes from a silent client |
+| `LimitsTest`: overdraft | A small charge passes after 1 s and a large one after 3 s, instead of both after 2 s | As strict for the new rule: both sides of each boundary are tested, and `AccountTest` bounds the average rate |
+| `SendRefusalTest`: lowered budget | Three nodes restart with smaller options and take three budgets of sends, instead of one node that keeps the large options | Stricter: the old test lowered no option, and sent nothing. The new one was not run without the fix |
+| `DeadTimerSpaceTest` | The topic has an unlimited quota | As strict: its timers still fill the disk |
+| `DeadTimerTest` | A handle with another due second must get `TIMER_NOT_FOUND`, instead of success | Stricter: the old expectation was the bug |
+| `BlockedRebuildTest`: last copy | Checks the installed snapshot after the bodies, instead of before | As strict: the same two assertions, neither of which tests a deadline |
+| `GrowthScenarioTest`: postponed move (new) | A pause outdates the move's first step, instead of 50 rapid changes | As strict: the race no longer depends on the seed, and the move has 3 s instead of 5 |
+| `MovingApplications` | No member starts during the switch | As strict: such a member stayed on the source, against the documented procedure |
+| Simulator: P4 | Overlapping faults and six more kinds excuse lateness only if they affect two machines of a group, cut all power or skip time | Stricter: no interval is newly excused |
+| Simulator: `StateDigest` | Skips the new section `deletion-pass` | As strict: it holds one replica's compaction progress, and every earlier section is still compared |
+| Independent check | Allows one more copy only for each recorded resend, gives the ordered gRPC consumer all messages, and drops the exceptions for its overlaps and for silent hosts. A checked transaction's timer has a deadline | Stricter in each. New mutations cover the copies, the overlaps and the deadline |
+| Benchmarks with RocketMQ's client | Pomelo runs with `--strict` | Stricter: duplicates and reordering now fail |
+
+The changes to `BrokerGroup`, `SimulatedGroup`, `CheckedMachine`, both `Scenario` classes, `StoppedBroadcastTest`, `PendingTimersTest`,
+`AcknowledgedTimersTest`, `SessionLimitsTest`, `PeerNetworkTest`, `RevocationTest`, `TopologyRecoveryTest`, `GrpcFailoverTest`,
+`OperatorCommandScenarioTest`, `DropPolicyScenarioTest`, `SharedTopicOutageScenarioTest` and the load test in `MigrationTest` are mechanical, and
+`TimerCancellationTest`, `CommandSafetyTest`, `DeliveryAttemptTest`, the gRPC `RepeatedSendTest`, `LastEntryTest`, `PromotionTest`, `PartialRestoreTest`,
+`AccountTest`, `SplitTransactionScenarioTest` and `RecoveryFaultTest` lost only marks of expected failures.
+
+Every other class that has lost a line since 5a480dc3 is named in an earlier section, except two. `GrpcTarget` is the row "gRPC tests: setup" there, and
+`Simulation` is "Simulator: upgrades"; both verdicts hold. The P4 row above covers `FaultScheduler`, `FaultType` and `Targets`, and the row of
+outdated nodes covers `Machine`.
