@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -108,12 +109,8 @@ final class MetadataRecovery {
    * awaited groups. The caller proposes their removal next. Throws if that would be refused.
    */
   void finishWithoutGroups(List<Integer> groupIds) {
-    if (log.getFormatVersion() < FormatVersion.V3) {
-      throw new PomeloException(
-          ErrorCode.METADATA_STALE,
-          "abandoning groups needs format version 3 in the controller; finish the upgrade first");
-    }
-    if (!groupIds.isEmpty() && groupIds.stream().allMatch(catalog::isGroupRemoved)) {
+    boolean isSupported = log.getFormatVersion() >= FormatVersion.V3;
+    if (isSupported && !groupIds.isEmpty() && groupIds.stream().allMatch(catalog::isGroupRemoved)) {
       // The request is a repetition, which apply answers.
       return;
     }
@@ -133,6 +130,18 @@ final class MetadataRecovery {
               .formatted(listAwaitedGroupIds(), groupIds));
     }
     catalog.checkAbandonment(groupIds);
+    if (!isSupported) {
+      // Members in these groups will never report a version. A retry finds the raised one.
+      log.negotiateVersionWithout(
+          plannedTopology.nodes().stream()
+              .filter(node -> groupIds.contains(node.groupId()))
+              .map(NodeMetadata::nodeId)
+              .collect(Collectors.toSet()));
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "abandoning groups needs format version 3 in the controller; start and upgrade its members outside groups "
+              + groupIds);
+    }
     proposeNewVersion(plannedTopology);
   }
 

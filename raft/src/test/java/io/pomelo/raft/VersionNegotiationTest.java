@@ -6,6 +6,7 @@ import io.pomelo.protocol.FormatVersion;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class VersionNegotiationTest {
@@ -42,6 +43,28 @@ class VersionNegotiationTest {
     nodes.get(2).start();
     fixture.assertConvergence();
     assertVersion(FormatVersion.V1);
+  }
+
+  @Test
+  void versionRisesWithoutAnAbandonedMemberOnlyWhileItIsDown() {
+    nodes.forEach(node -> restartAt(node, FormatVersion.V2));
+    fixture.assertConvergence();
+    restartAt(nodes.get(0), FormatVersion.V3);
+    restartAt(nodes.get(1), FormatVersion.V3);
+    fixture.assertConvergence();
+    assertThat(negotiateVersionWithout(2)).isEqualTo(FormatVersion.V2);
+
+    nodes.get(2).stop();
+    group.runFor(3000);
+
+    assertThat(negotiateVersionWithout(1)).isEqualTo(FormatVersion.V2);
+    assertThat(negotiateVersionWithout(2)).isEqualTo(FormatVersion.V3);
+  }
+
+  private int negotiateVersionWithout(int nodeId) {
+    group.awaitLeader().getReplica().negotiateVersionWithout(Set.of(nodeId));
+    group.runFor(3000);
+    return group.awaitLeader().getReplica().getFormatVersion();
   }
 
   @Test

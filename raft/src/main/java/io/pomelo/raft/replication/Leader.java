@@ -92,8 +92,13 @@ public final class Leader implements RoleState {
   public void recordAppliedPosition(long appliedPosition) {
     pacingInterval.recordAppliedPosition(appliedPosition, readMonotonicNanos());
     if (appliedPosition >= firstEntryEndPosition) {
-      versionNegotiation.poll();
+      versionNegotiation.poll(Set.of());
     }
+  }
+
+  /** The caller has checked {@link #isReady}. */
+  public void negotiateVersionWithout(Set<Integer> abandonedNodeIds) {
+    versionNegotiation.poll(abandonedNodeIds);
   }
 
   /** Returns whether the state machine may begin to serve requests as the leader. */

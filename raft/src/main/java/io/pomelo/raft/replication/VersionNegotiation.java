@@ -9,6 +9,7 @@ import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.storage.log.CommitLog;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,8 +53,12 @@ final class VersionNegotiation {
     return context.getTimeMs() >= reportDeadlineMs && appliedPosition > proposalPosition;
   }
 
-  /** The caller has applied all earlier terms, so the node's version is the log's latest. */
-  void poll() {
+  /**
+   * The caller has applied all earlier terms, so the node's version is the log's latest.
+   *
+   * @param abandonedNodeIds members that need no report, although a current one still counts
+   */
+  void poll(Set<Integer> abandonedNodeIds) {
     int groupVersion = Math.max(group.getFormatVersion(), proposedVersion);
     int commonVersion = context.options().maxFormatVersion();
     if (groupVersion < commonVersion) {
@@ -68,7 +73,7 @@ final class VersionNegotiation {
             && group.getMembership().learnerIds().contains(peerId)) {
           // A promotion has given up that node, and only version 2 resets clients and ids.
           commonVersion = Math.min(commonVersion, FormatVersion.V2);
-        } else {
+        } else if (!abandonedNodeIds.contains(peerId)) {
           return;
         }
       }

@@ -1,6 +1,7 @@
 package io.pomelo.server.admin;
 
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
@@ -105,6 +106,33 @@ public record ClusterView(
   /** Returns the version of a node that has answered. */
   public NodeVersion getVersion(NodeMetadata node) {
     return Objects.requireNonNull(reports.get(node.nodeId())).status().version();
+  }
+
+  /**
+   * Returns whether a member of the controller outside {@code restoredNodeIds} runs with its data.
+   * One suffices, because empty replicas elect it unanimously. Refuses the restore if that election
+   * is needed and the member's release cannot commit after it.
+   */
+  public boolean checkSurvivingController(List<Integer> restoredNodeIds) {
+    List<NodeMetadata> members = listMembers(CONTROLLER);
+    List<NodeMetadata> survivors =
+        members.stream()
+            .filter(member -> !restoredNodeIds.contains(member.nodeId()))
+            .filter(member -> getRole(CONTROLLER, member) != NodeRole.DOWN)
+            .filter(member -> getRole(CONTROLLER, member) != NodeRole.LEARNER)
+            .toList();
+    boolean needsUnanimity =
+        2 * survivors.size() <= members.size()
+            && members.stream().anyMatch(member -> restoredNodeIds.contains(member.nodeId()));
+    for (NodeMetadata survivor : survivors) {
+      NodeVersion version = getVersion(survivor);
+      if (needsUnanimity && version.maxFormatVersion() < FormatVersion.V3) {
+        throw NodeReplacement.newRefusal(
+            "node %d has the only running replica of the controller, which its release %s cannot lead with restored members; restart that node with this release first"
+                .formatted(survivor.nodeId(), version.release()));
+      }
+    }
+    return !survivors.isEmpty();
   }
 
   /** Refuses a node whose release lacks the format version of the group's leader, if it has one. */

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
-import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.raft.Replica;
 import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.config.ReplicaOptions;
@@ -147,7 +146,9 @@ public final class ClusterRestore {
                 node -> selected.stream().noneMatch(config -> config.groupId() == node.groupId()))
             .toList();
     ClusterView view = fetchRunningCluster(cluster, oldPlan, selected);
-    boolean isControllerIntact = view != null && hasSurvivingController(view, selected);
+    boolean isControllerIntact =
+        view != null
+            && view.checkSurvivingController(selected.stream().map(NodeConfig::nodeId).toList());
     BootstrapPlan plan = backupPlan;
     if (view != null
         && (isControllerIntact
@@ -209,14 +210,6 @@ public final class ClusterRestore {
 
   private static boolean isSelected(int nodeId, List<NodeConfig> selected) {
     return selected.stream().anyMatch(config -> config.nodeId() == nodeId);
-  }
-
-  /** One member suffices, because empty replicas elect it unanimously. */
-  private static boolean hasSurvivingController(ClusterView view, List<NodeConfig> selected) {
-    return view.listMembers(ClusterView.CONTROLLER).stream()
-        .filter(member -> !isSelected(member.nodeId(), selected))
-        .map(member -> view.getRole(ClusterView.CONTROLLER, member))
-        .anyMatch(role -> role != NodeRole.DOWN && role != NodeRole.LEARNER);
   }
 
   /** The restored nodes would otherwise form a second cluster with the same id. */

@@ -208,6 +208,22 @@ class TopologyRecoveryTest {
         });
   }
 
+  @Test
+  void restoreRefusesASoleControllerSurvivorOfAnEarlierRelease() throws IOException {
+    cluster.startCluster(2);
+    ClusterView view = cluster.awaitHealth();
+    assertThat(view.plan().topology().controllerNodeIds()).containsExactly(0, 1, 3);
+    Map<Integer, NodeHealth> reports = new HashMap<>(view.reports());
+    reports.replaceAll(
+        (_, report) -> new NodeHealth(downgradeStatus(report.status()), List.of(), List.of(), ""));
+    ClusterView oldView = new ClusterView(view.connector(), view.plan(), reports);
+
+    assertThatThrownBy(() -> oldView.checkSurvivingController(List.of(0, 1, 2)))
+        .hasMessageContaining("node 3 has the only running replica");
+    assertThat(oldView.checkSurvivingController(List.of(3, 4, 5))).isTrue();
+    assertThat(view.checkSurvivingController(List.of(0, 1, 2))).isTrue();
+  }
+
   private static NodeStatus downgradeStatus(NodeStatus status) {
     return new NodeStatus(
         status.node(),
