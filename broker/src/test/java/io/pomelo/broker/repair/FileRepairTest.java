@@ -4,6 +4,7 @@ import static io.pomelo.broker.repair.RepairFixture.DAMAGED_OFFSET;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.Broker;
+import io.pomelo.broker.queue.MetadataConfirmation;
 import io.pomelo.raft.Role;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
@@ -97,6 +98,13 @@ class FileRepairTest {
       node.start();
       assertThat(node.getStatus().role()).isEqualTo(Role.LEARNER);
     }
+    fixture.awaitRepair();
+
+    // Such a group may have lost entries, and this fixture has no controller that could confirm it.
+    MetadataConfirmation confirmation = fixture.brokers.getBroker().getQueues().getConfirmation();
+    assertThat(confirmation.isPending()).isTrue();
+    confirmation.proposeConfirmation();
+    group.runUntil("the metadata is confirmed", 1000, () -> !confirmation.isPending());
 
     fixture.assertNothingLost();
   }

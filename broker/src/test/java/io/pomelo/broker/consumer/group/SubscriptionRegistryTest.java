@@ -63,6 +63,7 @@ class SubscriptionRegistryTest {
 
     fixture.log.propose(
         CommandType.BEGIN_ID_EPOCH, Unpooled.buffer().writeLong(1L << 50).writeLong(1));
+    fixture.log.propose(CommandType.CONFIRM_METADATA, Unpooled.buffer());
     fixture.runUntilIdle();
     fixture.advanceMs(2L * LeaseTable.LEASE_MS);
     new TestSubscription(fixture, orders, "audit").acknowledgeUpTo(0);
