@@ -11,13 +11,17 @@ import io.pomelo.client.Message;
 import io.pomelo.client.MessageAdmin;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.fault.UndoList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Dead letters, searches and deletions at the limits of a subscription and of its layout. */
@@ -90,6 +94,39 @@ class OperatorCommandScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "growth-mixed-redelivery-delivers-twice", message = "Expecting actual")
+  void redeliveryCopiesOnlyTheLettersWhoseOriginalsAreRefused() {
+    List<String> letterIds = addLettersOfTwoTopics();
+    split.startHandler(split.newConsumer().topics("plain").filteredTopic(NAME, "TAGS = 'new'"));
+
+    redeliverLetters(letterIds);
+
+    assertThat(split.collectBodies()).containsExactlyInAnyOrder("plain", NAME);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-mixed-redelivery-delivers-twice", message = "Expecting actual")
+  void failedRedeliveryListsOnlyTheLettersThatItDidNotDeliver() {
+    scenario.awaitResult(
+        split.admin.alterTopicAsync(
+            NAME, TopicSettings.NONE.withBacklogPolicy(BacklogPolicy.DROP)));
+    List<String> letterIds = addLettersOfTwoTopics();
+
+    assertThatThrownBy(() -> redeliverLetters(letterIds)).hasMessageContaining("still listed");
+    split.startHandler(split.newConsumer().topics("plain", NAME));
+    scenario.runForMs(3000);
+    redeliverLetters(
+        scenario
+            .awaitResult(
+                split.admin.getDeadLetters().listDeadLettersAsync(NAME, MessageQuery.ALL, 10))
+            .stream()
+            .map(letter -> letter.copy().messageId())
+            .toList());
+
+    assertThat(split.collectBodies()).containsExactlyInAnyOrder("plain", NAME);
+  }
+
+  @Test
   void deadLetterLeavesTheHandoverComplete() {
     split.failingBodies.add("invalid");
     Consumer consumer = split.startConsumer(ConsumerBuilder::ordered);
@@ -129,6 +166,25 @@ class OperatorCommandScenarioTest {
         .containsExactly(messageId);
     assertThat(scenario.awaitResult(messages.getMessageAsync(messageId)).getTimeMs())
         .isBetween(query.fromMs(), query.toMs());
+  }
+
+  /** Returns the ids of two letters, each of which has its topic's name as its body. */
+  private List<String> addLettersOfTwoTopics() {
+    ScriptedTopic plain = new ScriptedTopic(scenario, "plain", 1);
+    scenario.awaitResult(
+        split.startHandler(split.newConsumer().topics("plain", NAME)).closeAsync());
+    return Stream.of(plain, split.topic)
+        .map(topic -> scenario.awaitResult(topic.startSend(topic.metadata.name())).getMessageId())
+        .map(split::addDeadLetter)
+        .toList();
+  }
+
+  private void redeliverLetters(List<String> letterIds) {
+    scenario.awaitResult(
+        split
+            .admin
+            .getDeadLetters()
+            .resolveDeadLettersAsync(NAME, letterIds, Resolution.REDELIVER));
   }
 
   private Consumer startFilteredConsumer() {

@@ -11,6 +11,7 @@ import io.pomelo.client.Message;
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.client.Transaction;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.metadata.GroupStatus;
@@ -81,6 +82,29 @@ class SplitResetScenarioTest {
         .isCompleted();
 
     assertThat(split.handledBodies).containsExactly("2", "1");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "core-redelivery-overlaps-key-in-drop-topic", message = "Expecting actual")
+  void redeliveryChangesNothingIfACallDoesNotReturn() {
+    split.createSubscription();
+    String letterId =
+        split.addDeadLetter(scenario.awaitResult(split.topic.startSend("1")).getMessageId());
+    split.raiseQueueCount(2);
+    split.sendBodies("2");
+
+    CompletableFuture<Void> redelivery =
+        split.runDuringCall(
+            45_000,
+            () ->
+                split
+                    .admin
+                    .getDeadLetters()
+                    .resolveDeadLettersAsync(NAME, List.of(letterId), Resolution.REDELIVER));
+
+    assertThat(split.handledBodies).containsExactly("2");
+    assertThatThrownBy(() -> scenario.awaitResult(redelivery))
+        .hasMessageContaining("has not released");
   }
 
   @ParameterizedTest

@@ -1,0 +1,156 @@
+package io.pomelo.simulation.scenario;
+
+import static io.pomelo.simulation.scenario.SplitTopic.NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.Consumer;
+import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.DeadLetterAdmin.Resolution;
+import io.pomelo.client.ResetPlan;
+import io.pomelo.client.ResetTarget;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.SuspendGrantsRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Resets and redeliveries that a seal or an outage interrupts. */
+class ResetFaultScenarioTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bug = "growth-seal-during-reset-leaves-gap", message = "Expecting actual")
+  void resetIncludesTheSuccessorsOfAQueueThatIsSealedDuringIt(boolean isMove) {
+    SplitTopic split = new SplitTopic(isMove ? 2 : 1);
+    split.startConsumer(ConsumerBuilder::ordered);
+    split.sendBodies("1");
+    ResetPlan plan = split.planReset(ResetTarget.toEarliest());
+
+    sealDuringOperation(
+        split,
+        isMove,
+        FrameType.DESCRIBE_QUEUES,
+        admin -> admin.getConsumerGroups().applyResetAsync(plan));
+    split.sendBodies("3");
+
+    assertThat(split.collectBodies()).containsExactly("1", "2");
+    split.failingBodies.clear();
+    assertThat(split.collectBodies()).containsExactly("1", "2", "1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bug = "growth-seal-during-reset-leaves-gap", message = "Expecting actual")
+  void successorWaitsForARedeliveryThatBeganBeforeTheSeal(boolean isMove) {
+    SplitTopic split = new SplitTopic(isMove ? 2 : 1);
+    split.createSubscription();
+    String letterId =
+        split.addDeadLetter(split.scenario.awaitResult(split.topic.startSend("1")).getMessageId());
+    split.startConsumer(ConsumerBuilder::ordered);
+
+    sealDuringOperation(
+        split,
+        isMove,
+        FrameType.LIST_SUBSCRIPTIONS,
+        admin ->
+            admin
+                .getDeadLetters()
+                .resolveDeadLettersAsync(NAME, List.of(letterId), Resolution.REDELIVER));
+    split.sendBodies("3");
+
+    assertThat(split.collectBodies()).containsExactly("2");
+    split.failingBodies.clear();
+    assertThat(split.collectBodies()).containsExactly("2", "1", "3");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-interrupted-reset-leaves-gap", message = "Expecting actual")
+  void resetThatDiesAfterItsFirstChangeLeavesNoGap() {
+    SplitTopic split = new SplitTopic(1);
+    startAcrossSplit(split);
+    ResetPlan plan = split.planReset(ResetTarget.toEarliest());
+    ScriptedClient operator = new ScriptedClient(split.scenario);
+    CompletableFuture<Runnable> pause = pauseAtRequest(split, operator, FrameType.CHANGE_PROGRESS);
+
+    var _ = operator.client.newAdminClient().getConsumerGroups().applyResetAsync(plan);
+    split.scenario.awaitResult(pause);
+    split.scenario.runForMs(SuspendGrantsRequest.LEASE_MS);
+    split.sendBodies("3");
+
+    assertThat(split.collectBodies()).endsWith("2", "3");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-interrupted-reset-leaves-gap", message = "Expecting actual")
+  void replayOfASealedQueueBelowFormatVersion3NeedsStoppedConsumers() {
+    SplitTopic split = new SplitTopic(Scenario.startAtFormatVersion(FormatVersion.V2));
+    Consumer consumer = startAcrossSplit(split);
+    ResetPlan plan = split.planReset(ResetTarget.toEarliest());
+    ScriptedClient operator = new ScriptedClient(split.scenario);
+    CompletableFuture<Runnable> pause = pauseAtRequest(split, operator, FrameType.CHANGE_PROGRESS);
+
+    CompletableFuture<Void> reset =
+        operator.client.newAdminClient().getConsumerGroups().applyResetAsync(plan);
+    split.scenario.runForMs(1000);
+    split.sendBodies("3");
+
+    assertThat(split.collectBodies()).containsExactly("1", "2", "3");
+    assertThat(pause).isNotDone();
+    assertThatThrownBy(() -> split.scenario.awaitResult(reset))
+        .hasMessageContaining("needs format version 3");
+    split.scenario.awaitResult(consumer.closeAsync());
+    split.applyReset(plan);
+    split.startConsumer(ConsumerBuilder::ordered);
+    assertThat(split.collectBodies()).containsExactly("1", "2", "3");
+  }
+
+  /** Returns a consumer that has handled "1" in a sealed queue, and "2" in its successor. */
+  private static Consumer startAcrossSplit(SplitTopic split) {
+    Consumer consumer = split.startConsumer(ConsumerBuilder::ordered);
+    split.sendBodies("1");
+    split.raiseQueueCount(2);
+    split.sendBodies("2");
+    assertThat(split.collectBodies()).containsExactly("1", "2");
+    return consumer;
+  }
+
+  /**
+   * Pauses {@code operation} for a seal and the delivery of "2". The handler then fails for "1".
+   */
+  private static void sealDuringOperation(
+      SplitTopic split,
+      boolean isMove,
+      FrameType pausedType,
+      Function<AdminClient, CompletableFuture<Void>> operation) {
+    ScriptedClient operator = new ScriptedClient(split.scenario);
+    CompletableFuture<Runnable> pause = pauseAtRequest(split, operator, pausedType);
+    CompletableFuture<Void> result = operation.apply(operator.client.newAdminClient());
+    Runnable resumption = split.scenario.awaitResult(pause);
+    split.sealQueue(isMove);
+    split.sendBodies("2");
+    split.scenario.runForMs(1000);
+    split.failingBodies.add("1");
+    resumption.run();
+    split.scenario.awaitResult(result);
+  }
+
+  /** Pauses {@code client} at the first request of {@code type}. The result resumes it. */
+  private static CompletableFuture<Runnable> pauseAtRequest(
+      SplitTopic split, ScriptedClient client, FrameType type) {
+    CompletableFuture<Runnable> pause = new CompletableFuture<>();
+    split.scenario.observeRequests(
+        type,
+        _ -> {
+          if (!pause.isDone()) {
+            pause.complete(client.machine.pauseProcess());
+          }
+        });
+    return pause;
+  }
+}
