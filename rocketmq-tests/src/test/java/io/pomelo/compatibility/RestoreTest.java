@@ -6,6 +6,7 @@ import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.TopicSettings;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
@@ -14,10 +15,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.rocketmq.client.consumer.DefaultMQPullConsumer;
 import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
+import org.apache.rocketmq.client.consumer.PullResult;
 import org.apache.rocketmq.common.UtilAll;
 import org.apache.rocketmq.common.message.MessageExt;
+import org.apache.rocketmq.common.message.MessageQueue;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -27,8 +32,10 @@ import org.junit.jupiter.api.parallel.Isolated;
 class RestoreTest extends Scenario {
   private LocalCluster cluster;
 
-  @Test
-  void survivingConsumersSkipNothing(@TempDir Path directory) throws Exception {
+  @TempDir private Path directory;
+
+  @BeforeEach
+  void startCluster() throws Exception {
     Assumptions.assumeTrue(TestCluster.isPomelo(), "the scenario needs Pomelo");
     cluster =
         addResource(
@@ -40,6 +47,41 @@ class RestoreTest extends Scenario {
     try (PomeloClient client = openClient()) {
       client.newAdminClient().createTopic(topic, 1, TopicSettings.NONE);
     }
+  }
+
+  @Test
+  @SuppressWarnings("deprecation")
+  @ExpectedFailure(bug = "remoting-broadcast-skips-after-restore", message = "after a lost offset")
+  void consumerWithItsOwnOffsetsSkipsAndRepeatsNothing() throws Exception {
+    List<String> saved = sendBodies("saved", 3);
+    copyCluster();
+    sendBodies("lost", 2);
+    MessageQueue queue = new MessageQueue(topic, "group-0", 0);
+    DefaultMQPullConsumer consumer = new DefaultMQPullConsumer(group);
+    configureClient(consumer);
+    consumer.setNamesrvAddr(cluster.getConfigs().getFirst().rocketMqAddress().toString());
+    consumer.start();
+    addResource(consumer::shutdown);
+    long lostOffset = 5;
+
+    for (int count : List.of(4, 6)) {
+      restoreStoppedCluster();
+      cluster.startNodes();
+      List<String> bodies = sendBodies("new" + count, count);
+      awaitAssertion(
+          () -> assertThat(consumer.pull(queue, "*", 0, 32).getMsgFoundList()).hasSize(3 + count));
+
+      PullResult result = consumer.pull(queue, "*", lostOffset, 32);
+      assertThat(getBodies(result.getMsgFoundList())).as("after a lost offset").isEqualTo(bodies);
+      assertThat(getBodies(consumer.pull(queue, "*", 2, 32).getMsgFoundList()))
+          .as("after a saved offset")
+          .isEqualTo(Stream.concat(Stream.of(saved.getLast()), bodies.stream()).toList());
+      lostOffset = result.getNextBeginOffset();
+    }
+  }
+
+  @Test
+  void survivingConsumersSkipNothing() throws Exception {
     DefaultMQPushConsumer member = createPushConsumer(createName("members"));
     DefaultMQPushConsumer broadcast = createBroadcastConsumer();
     DefaultMQPushConsumer lateBroadcast = createBroadcastConsumer();
@@ -57,11 +99,7 @@ class RestoreTest extends Scenario {
                 .isNotEmpty();
           }
         });
-    cluster.close();
-    for (int nodeId : cluster.listNodeIds()) {
-      copyDirectory(cluster.getDataDirectory(nodeId), directory.resolve("copy-" + nodeId));
-    }
-    cluster.startNodes();
+    copyCluster();
     List<String> lost = sendBodies("lost", 10);
     awaitBodies(memberMessages, lost);
     awaitBodies(broadcastMessages, lost);
@@ -70,13 +108,7 @@ class RestoreTest extends Scenario {
     member.suspend();
     broadcast.suspend();
 
-    cluster.close();
-    for (int nodeId : cluster.listNodeIds()) {
-      UtilAll.deleteFile(cluster.getDataDirectory(nodeId).toFile());
-      copyDirectory(directory.resolve("copy-" + nodeId), cluster.getDataDirectory(nodeId));
-    }
-    // A restore is dated in whole seconds, and must clearly follow the last consumption.
-    Thread.sleep(2000);
+    restoreStoppedCluster();
     // A node's reset request also resumes the member, which can then receive messages at any time.
     memberMessages.clear();
     cluster.startNodes();
@@ -92,6 +124,24 @@ class RestoreTest extends Scenario {
     awaitBodies(lateBroadcastMessages, Stream.concat(early.stream(), late.stream()).toList());
     assertThat(getBodies(memberMessages).stream().filter(body -> !body.startsWith("saved")))
         .isEqualTo(Stream.concat(early.stream(), late.stream()).toList());
+  }
+
+  private void copyCluster() throws Exception {
+    cluster.close();
+    for (int nodeId : cluster.listNodeIds()) {
+      copyDirectory(cluster.getDataDirectory(nodeId), directory.resolve("copy-" + nodeId));
+    }
+    cluster.startNodes();
+  }
+
+  private void restoreStoppedCluster() throws Exception {
+    cluster.close();
+    for (int nodeId : cluster.listNodeIds()) {
+      UtilAll.deleteFile(cluster.getDataDirectory(nodeId).toFile());
+      copyDirectory(directory.resolve("copy-" + nodeId), cluster.getDataDirectory(nodeId));
+    }
+    // A restore is dated in whole seconds, and must clearly follow the last consumption.
+    Thread.sleep(2000);
   }
 
   private List<MessageExt> startConsumer(DefaultMQPushConsumer consumer) throws Exception {

@@ -6,16 +6,41 @@ import io.pomelo.compatibility.Scenario;
 import io.pomelo.protocol.ExpectedFailure;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.apache.rocketmq.client.consumer.DefaultMQPullConsumer;
 import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
+import org.apache.rocketmq.client.consumer.MessageSelector;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.client.producer.LocalTransactionState;
 import org.apache.rocketmq.client.producer.TransactionListener;
 import org.apache.rocketmq.client.producer.TransactionMQProducer;
 import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageExt;
+import org.apache.rocketmq.common.message.MessageQueue;
 import org.junit.jupiter.api.Test;
 
 class ClientOptionTest extends Scenario {
+  @Test
+  @SuppressWarnings("deprecation")
+  @ExpectedFailure(
+      bug = "remoting-pull-consumer-commit-rewinds-to-zero",
+      message = "committed offset")
+  void pullConsumerWithARegisteredSubscriptionCommitsItsOwnOffset() throws Exception {
+    MessageQueue queue =
+        createTopic(1)
+            .send(createBodies(5).stream().map(this::createMessage).toList())
+            .getMessageQueue();
+    DefaultMQPullConsumer consumer = startPullConsumer(group);
+    consumer.addRegisterSubscriptions(topic, MessageSelector.byTag("*"));
+    awaitAssertion(() -> assertThat(consumer.pull(queue, "*", 3, 32).getMsgFoundList()).hasSize(2));
+    var instance = consumer.getDefaultMQPullConsumerImpl().getRebalanceImpl().getmQClientFactory();
+    awaitAssertion(() -> assertThat(instance.findConsumerIdList(topic, group)).isNotEmpty());
+    awaitAssertion(() -> assertThat(instance.sendHeartbeatToAllBrokerWithLock()).isTrue());
+
+    consumer.getOffsetStore().updateConsumeOffsetToBroker(queue, 5, false);
+
+    assertThat(consumer.fetchConsumeOffset(queue, true)).as("committed offset").isEqualTo(5);
+  }
+
   @Test
   void producerWithTheVipChannelSends() throws Exception {
     createTopic(1);

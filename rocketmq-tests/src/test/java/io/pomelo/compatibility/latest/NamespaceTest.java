@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.pomelo.client.AdminClient;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.compatibility.TestCluster;
+import io.pomelo.protocol.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -88,6 +89,40 @@ class NamespaceTest extends Scenario {
     awaitAssertion(
         () -> assertThat(checks.containsAll(bodies) || !stagingChecks.isEmpty()).isTrue());
     assertThat(stagingChecks).isEmpty();
+  }
+
+  /** Broadcast consumers of one process share a connection, which states the first's namespace. */
+  @Test
+  @ExpectedFailure(bug = "remoting-broadcast-claims-other-namespace", message = "attributes")
+  void broadcastConsumersOfOneProcessKeepTheirOwnNamespaces() throws Exception {
+    String stagingTopic = createName("topic");
+    admin.createTopic(stagingTopic, TestCluster.getBrokerCount());
+    consumeBroadcast("staging", stagingTopic);
+    List<MessageExt> received = consumeBroadcast("production", topic);
+    assertThat(admin.describeCluster().getAttributes().getValues(topic))
+        .as("attributes of the second consumer's topic")
+        .doesNotContainEntry("namespace", "staging");
+
+    DefaultMQProducer producer = startProducer("production", new DefaultMQProducer(group));
+    for (String body : createBodies(8)) {
+      producer.send(createMessage(body, SHARDING_KEY, "key"));
+      awaitBodies(received, List.of(body));
+    }
+
+    List<MessageExt> staging = consumeBroadcast("staging", topic);
+    awaitBodies(consumeBroadcast("production", topic), createBodies(8));
+    assertThat(staging).isEmpty();
+  }
+
+  private List<MessageExt> consumeBroadcast(String namespace, String topicName) throws Exception {
+    DefaultMQPushConsumer consumer = createBroadcastConsumer();
+    consumer.setConsumerGroup(createName("group"));
+    consumer.setInstanceName(group);
+    consumer.setNamespaceV2(namespace);
+    consumer.setConsumeFromWhere(ConsumeFromWhere.CONSUME_FROM_FIRST_OFFSET);
+    consumer.unsubscribe(topic);
+    consumer.subscribe(topicName, "*");
+    return consumeConcurrently(consumer);
   }
 
   private <T extends DefaultMQProducer> T startProducer(String namespace, T producer)

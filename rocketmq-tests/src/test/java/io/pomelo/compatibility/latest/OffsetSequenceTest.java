@@ -7,6 +7,7 @@ import io.pomelo.client.AdminClient;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
+import io.pomelo.client.ResetTarget;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.compatibility.TestCluster;
@@ -620,6 +621,78 @@ class OffsetSequenceTest extends Scenario {
 
     assertThat(queryOffset(tool)).as("offset after the outdated commit").isEqualTo("0");
     assertMovedToStart(5);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "remoting-pull-consumer-commit-rewinds-to-zero", message = "former owner")
+  void reportOfAFormerOwnerDoesNotUndoAForwardReset() throws Exception {
+    sendMessages(5);
+    sendHeartbeat(LITE_PULL, CLUSTERING);
+    assertThat(pullBodies(0)).hasSize(5);
+    commitOffset(0);
+    confirmResetToLatest();
+
+    reportOffset(0);
+
+    assertThat(queryOffset(tool)).as("offset after the former owner's report").isEqualTo("5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newPullConsumerKeepsItsOwnOffsetAfterAConfirmedReset(boolean reportsFirst) throws Exception {
+    sendMessages(5);
+    commitOffset(0);
+    confirmResetToLatest();
+    reconnectConsumer();
+    sendHeartbeat(LITE_PULL, CLUSTERING);
+    if (reportsFirst) {
+      reportOffset(1);
+    }
+
+    assertThat(pullBodies(1)).hasSize(4);
+    reportOffset(2);
+
+    assertThat(queryOffset(tool)).isEqualTo("2");
+    assertThat(pullBodies(2)).hasSize(3);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "remoting-ignored-commit-succeeds", message = "response to the commit")
+  void commitThatHasNoEffectFails() throws Exception {
+    sendMessages(3);
+    RemotingCommand beyondEnd =
+        invokeOnQueue(tool, RequestCode.UPDATE_CONSUMER_OFFSET, Map.of("commitOffset", 4));
+    sendHeartbeat(PUSH, CLUSTERING);
+    assertThat(tryLock("member")).isTrue();
+    RemotingCommand locked =
+        invokeOnQueue(tool, RequestCode.UPDATE_CONSUMER_OFFSET, Map.of("commitOffset", 2));
+
+    assertThat(List.of(beyondEnd.getCode(), locked.getCode()))
+        .as("response to the commit")
+        .containsOnly(ResponseCode.ILLEGAL_OPERATION);
+    assertThat(queryOffset(tool)).isEqualTo("0");
+  }
+
+  /** Makes a native reset, which another member of the group then confirms. */
+  private void confirmResetToLatest() throws Exception {
+    var groups = openNativeClient().newAdminClient().getConsumerGroups();
+    groups.applyReset(groups.planReset(group, topic, ResetTarget.toLatest()));
+    try (RawClient owner = new RawClient(0)) {
+      assertSuccess(
+          owner.invokeRequest(RequestCode.HEART_BEAT, Map.of(), "{\"clientID\":\"owner\"}"));
+      assertThat(queryOffset(owner)).isEqualTo("5");
+      assertSuccess(
+          invokeOnQueue(owner, RequestCode.UPDATE_CONSUMER_OFFSET, Map.of("commitOffset", 5)));
+    }
+  }
+
+  /** Sends the one-way commit of a client's timer, and waits until the node has read it. */
+  private void reportOffset(long offset) throws Exception {
+    RemotingCommand request =
+        createQueueRequest(RequestCode.UPDATE_CONSUMER_OFFSET, Map.of("commitOffset", offset));
+    request.markOnewayRPC();
+    consumer.writeRequest(request);
+    queryEndOffset();
   }
 
   private void startLongPoll(long offset) throws Exception {
