@@ -1,7 +1,7 @@
 # What the fixes of 0.3.0 cost
 
 Each comparison alternated 5a480dc3 (0.2.0) and a later commit three times, on an otherwise idle machine with 32 cores. A cell lists the runs in their order.
-No run had a failed send or a violation. Later commits, and `timer-burst`, have not been measured.
+No run had a failed send or a violation. Later commits have not been measured.
 
 | Case, commit | Figure | 0.2.0 | With the fixes |
 |---|---|---|---|
@@ -14,5 +14,9 @@ No run had a failed send or a violation. Later commits, and `timer-burst`, have 
 | `kill-leader --rate=29200`, 8cf79d23 | Disk writes, MiB/s | 112, 135, 132 | 187, 197, 197 |
 | | Node CPU, µs a message | 120.5, 103.2, 107.1 | 132.7, 108.4, 121.0 |
 | | Time until sends resume, ms | 942, 449, 523 | 2,768, 529, 521 |
+| `timer-burst --preload-time=60s --duration=40s`, 44350582 | Timers in the burst, millions | 2.47, 2.60, 2.67 | 2.86, 2.97, 2.55 |
+| | Latest timer, ms | 1,467, 1,666, 1,662 | 2,051, 2,074, 1,525 |
+| | Leader CPU, µs a message | 30.6, 29.3, 30.7 | 51.4, 45.2, 33.9 |
+| | Acknowledgement p99, ms | 16.9, 18.0, 17.2 | 22.4, 19.7, 16.8 |
 
-In the first pair of the last two cases, the host stole 11 to 33% of the CPU time. In the others, it stole at most 0.3%. The added writes are probably the erasure of recycled segments.
+In the first pair of `flash-sale` and of `kill-leader`, the host stole 11 to 33% of the CPU time. In the others, it stole at most 0.3%. The added writes are probably the erasure of recycled segments.
