@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.client.producer.BatchingProducer;
+import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.runtime.MemoryNode;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.producer.BatchLimit;
 import io.pomelo.protocol.producer.ProduceBatch;
+import io.pomelo.protocol.producer.SendAttempt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,6 +170,29 @@ class ProducerFailureTest {
     group.electLeader(1);
     sendKeylessMessages();
     assertThat(group.records).isNotEmpty();
+  }
+
+  @Test
+  void identifiedKeylessSendsAvoidAGroupThatOpensSessionsButRefusesBatches() {
+    cluster.scripts.put(
+        FrameType.READ_CLOCK, FakeCluster.refuseWith(ErrorCode.UNSUPPORTED_REQUEST));
+    cluster.scripts.put(FrameType.PRODUCE, FakeCluster.refuseWith(ErrorCode.DISK_FULL));
+    SendAttempt attempt = new SendAttempt(new UUID(1, 1), 0, null);
+    List<String> failures = new ArrayList<>();
+
+    for (int i = 0; i < 3; i++) {
+      long deadlineNanos = cluster.runtime.getClock().getMonotonicNanos() + 2_500_000_000L;
+      CompletableFuture<SendResult> send =
+          ((BatchingProducer) producer)
+              .sendBefore(
+                  createMessage("", "keyless"),
+                  new SendDeadline(deadlineNanos, () -> false, attempt));
+      failures.add(cluster.awaitRefusal(send, ErrorCode.DISK_FULL).getMessage());
+    }
+
+    assertThat(failures)
+        .map(failure -> failure.substring(0, "send to group 0".length()))
+        .containsExactly("send to group 0", "send to group 0", "send to group 1");
   }
 
   @ParameterizedTest

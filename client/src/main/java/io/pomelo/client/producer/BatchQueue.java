@@ -38,8 +38,8 @@ final class BatchQueue extends SendQueue {
     return groupFailing && timeNanos - failingSinceNanos >= 0;
   }
 
-  void setGroupFailing(boolean groupFailing, long nowNanos) {
-    failingSinceNanos = nowNanos;
+  void setGroupFailing(boolean groupFailing, long sinceNanos) {
+    failingSinceNanos = sinceNanos;
     this.groupFailing = groupFailing;
   }
 

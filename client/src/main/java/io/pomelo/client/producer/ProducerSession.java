@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +121,9 @@ final class ProducerSession {
 
   /** Set from a failure until the group answers. Messages without a key avoid it meanwhile. */
   private boolean groupFailing;
+
+  /** Only a stored batch clears this, because a group that refuses batches still opens sessions. */
+  private OptionalLong firstFailureNanos = OptionalLong.empty();
 
   private boolean closed;
 
@@ -376,6 +380,7 @@ final class ProducerSession {
       if (!retryPending) {
         resetRetries();
         setGroupFailing(false);
+        firstFailureNanos = OptionalLong.empty();
       }
     }
     reportFailures();
@@ -471,7 +476,10 @@ final class ProducerSession {
   private void setGroupFailing(boolean failing) {
     if (groupFailing != failing) {
       groupFailing = failing;
-      buffer.setGroupFailing(groupId, failing);
+      if (failing && firstFailureNanos.isEmpty()) {
+        firstFailureNanos = OptionalLong.of(runtime.getClock().getMonotonicNanos());
+      }
+      buffer.setGroupFailing(groupId, failing, firstFailureNanos.orElse(0));
     }
   }
 

@@ -141,9 +141,8 @@ final class SendBuffer {
   }
 
   /** Sets whether messages without a key avoid the group. */
-  void setGroupFailing(int groupId, boolean failing) {
-    runLocked(
-        () -> getQueue(groupId).setGroupFailing(failing, runtime.getClock().getMonotonicNanos()));
+  void setGroupFailing(int groupId, boolean failing, long sinceNanos) {
+    runLocked(() -> getQueue(groupId).setGroupFailing(failing, sinceNanos));
   }
 
   /**

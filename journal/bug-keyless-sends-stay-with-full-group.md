@@ -1,0 +1,9 @@
+# Sends without a key never left a group whose disks were full
+
+- **Found by:** An independent model that tested producers. The [deduplication of retries](bug-retried-stock-send-stored-twice.md) caused it; no release has it.
+- **Symptom:** While one of two groups answered `DISK_FULL`, half of the gRPC sends and Remoting transactions without a key failed.
+- **Cause:** Such a send avoids a group after 4 s of failures. Its batch expires after 2.5 s, and the group then confirmed the session, which restarted that time.
+- **Fix:** Only a stored batch restarts it.
+- **Test:** `ProducerFailureTest#identifiedKeylessSendsAvoidAGroupThatOpensSessionsButRefusesBatches` in `client`.
+- **Elsewhere:** `OVERLOADED` takes the same path. After each confirmed session, one send still tries the full group, as in 0.2.0.
+- **Cost:** If a node sends nothing to a group between two outages, its retries leave that group at once in the second, and can be stored twice.
