@@ -3,7 +3,8 @@
 - **Found by:** an independent model that checked client histories against the promises. It saw 293 copies, 23 of them transactions.
 - **Cause:** attempts reach a broker group through different nodes and producer sessions, and had no common identity.
 - **Fix:** the adapter attaches a 128-bit hash of the topic, id, properties and body. From format version 3, apply keeps the latest 131,072 of them,
-  and answers a match with the first result. The hash also routes a message without a key. This covers all gRPC sends, and Remoting half messages:
+  and answers a match with the first result. The hash also routes a message without a key. This covers gRPC sends
+  [except those of Node.js](bug-grpc-distinct-sends-deduplicated.md), and Remoting half messages:
   `sendMessageInTransaction` adds `__transactionId__` to an object once it has been acknowledged, which distinguishes its next send from a retry.
 - **Open:** other Remoting messages. `MessageClientIDSetter.setUniqID` keeps the id of a reused object, so "acknowledged, node dies, sent again" and
   "node dies, retried" produce the same requests. Both are stored. An acknowledgement report as for half messages would still leave the

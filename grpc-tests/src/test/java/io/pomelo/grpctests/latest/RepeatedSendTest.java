@@ -31,6 +31,22 @@ class RepeatedSendTest extends GrpcScenario {
   }
 
   @Test
+  void equalMessagesOfTwoClientsAreBothStored() {
+    SendMessageRequest request = createTimerRequest("");
+
+    assertThat(sendUntilStored(1, request, "first", "JAVA"))
+        .isNotEqualTo(sendUntilStored(1, request, "second", "JAVA"));
+  }
+
+  @Test
+  void equalMessagesOfNodeJsWorkersWithOneClientIdAreBothStored() {
+    SendMessageRequest request = createTimerRequest("");
+
+    assertThat(sendUntilStored(1, request, "worker", "HTTP"))
+        .isNotEqualTo(sendUntilStored(2, request, "worker", "HTTP"));
+  }
+
+  @Test
   void dueTimeInEpochSecondsIsRefused() throws Exception {
     var producer = clients.startProducer();
     var timer =
@@ -93,7 +109,13 @@ class RepeatedSendTest extends GrpcScenario {
   }
 
   private SendMessageResponse sendUntilStored(int nodeId, SendMessageRequest request) {
+    return sendUntilStored(nodeId, request, clients.group, "JAVA");
+  }
+
+  private SendMessageResponse sendUntilStored(
+      int nodeId, SendMessageRequest request, String clientId, String language) {
     try (RawClient client = new RawClient(target.getEndpoint(nodeId))) {
+      client.useClientId(clientId, language);
       return Awaitility.await()
           .atMost(StockClients.TIMEOUT)
           .pollInSameThread()

@@ -34,8 +34,10 @@ import io.pomelo.rocketmq.producer.SendAge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Serves sends and recalls with one native producer, which batches those of all connections. */
 public final class GrpcSendService {
@@ -172,7 +174,6 @@ public final class GrpcSendService {
     return sends;
   }
 
-  /** A client generates a message id for each call, and keeps it for that call's attempts. */
   private static SendAttempt describeAttempt(
       GrpcCall<?> call, apache.rocketmq.v2.Message sent, RocketMqMessage message) {
     SystemProperties system = sent.getSystemProperties();
@@ -191,12 +192,23 @@ public final class GrpcSendService {
                   (int) SendAge.MAX_AGE_MS,
                   Integer.MAX_VALUE));
     }
-    return new SendAttempt(
-        system.getMessageId().isEmpty()
-            ? null
-            : Fingerprints.hashMessage(sent.getTopic().getName(), message),
-        bornAtMs,
-        timing);
+    return new SendAttempt(computeCallId(call, sent, message), bornAtMs, timing);
+  }
+
+  /**
+   * A client generates a message id for each call, and keeps it for that call's attempts. The id is
+   * unique only within its client. Worker threads of Node.js can share their client id too, so
+   * nothing distinguishes a retry of one from an equal send of another.
+   */
+  private static @Nullable UUID computeCallId(
+      GrpcCall<?> call, apache.rocketmq.v2.Message sent, RocketMqMessage message) {
+    if (sent.getSystemProperties().getMessageId().isEmpty()
+        || call.getClientId().isEmpty()
+        || call.isFromNodeJs()) {
+      return null;
+    }
+    return Fingerprints.hashMessage(
+        sent.getTopic().getName(), message, call.getPrincipal().getName(), call.getClientId());
   }
 
   private static long computeTimeoutNanos(GrpcCall<?> call) {

@@ -16,10 +16,14 @@ import java.util.UUID;
 public final class Fingerprints {
   private Fingerprints() {}
 
-  /** Covers what an application has specified, and nothing that changes between attempts. */
-  public static UUID hashMessage(String topic, RocketMqMessage message) {
-    List<String> fields =
-        new ArrayList<>(List.of(topic, Integer.toString(message.getEnvelope().flag())));
+  /**
+   * Covers what an application has specified, and nothing that changes between attempts.
+   *
+   * @param callFields distinguish calls whose message ids can be equal
+   */
+  public static UUID hashMessage(String topic, RocketMqMessage message, String... callFields) {
+    List<String> fields = new ArrayList<>(List.of(callFields));
+    fields.addAll(List.of(topic, Integer.toString(message.getEnvelope().flag())));
     new TreeMap<>(message.getProperties())
         .forEach(
             (name, value) -> {
