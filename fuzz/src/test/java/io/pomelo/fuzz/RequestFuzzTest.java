@@ -245,7 +245,8 @@ class RequestFuzzTest {
         createStep(FrameType.SUSPEND_GRANTS, new SuspendGrantsRequest(subscription, 1, true)),
         createStep(
             FrameType.RESET_QUEUE,
-            new ResetQueueRequest(subscription, new QueueOffset(0, 1), List.of(0))),
+            new ResetQueueRequest(
+                subscription, new QueueOffset(0, 1), List.of(0), ChangeProgressRequest.ANY_LAYOUT)),
         createStep(RequestScript.APPLY_COMMANDS),
         createStep(FrameType.LIST_SUBSCRIPTIONS, new ListSubscriptionsRequest("", Cursor.START)),
         createStep(

@@ -143,15 +143,9 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
     SubscriptionReset reset = new SubscriptionReset(requests, plan);
     return requests
         .loadView()
-        .thenAccept(view -> checkSameLayout(view, plan.topic()))
-        .thenCompose(checked -> describeSubscription(plan.consumerGroup(), plan.topic()))
+        .thenApply(reset::removeMissingQueues)
+        .thenCompose(topic -> describeSubscription(plan.consumerGroup(), topic))
         .thenCompose(parts -> reset.applyPlan());
-  }
-
-  private static void checkSameLayout(MetadataLookup view, TopicMetadata planned) {
-    if (view.getMetadata().getTopic(planned.name()).layoutVersion() != planned.layoutVersion()) {
-      throw SubscriptionReset.newStalePlanException(planned);
-    }
   }
 
   @Override

@@ -21,11 +21,15 @@ import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -44,6 +48,8 @@ final class DeadLetterMover {
 
   /** Consumers refresh their metadata every 10 s, and then find a new retry topic. */
   private static final int MAX_SUBSCRIPTION_POLLS = 60;
+
+  private record QueueName(String topic, int index) {}
 
   private final ClusterClient cluster;
   private final MetadataLookup view;
@@ -161,7 +167,13 @@ final class DeadLetterMover {
     return checkAcknowledgement(RESOLVING_GROUP, copies)
         .thenCompose(
             checked -> delivery.apply(copies.stream().map(DeadLetters::toDeadLetter).toList()))
-        .thenCompose(delivered -> acknowledgeMessages(RESOLVING_GROUP, copies));
+        .thenCompose(delivered -> acknowledgeLetters(copies));
+  }
+
+  private CompletableFuture<Void> acknowledgeLetters(List<MessageDetails> copies) {
+    return LeaderRequests.addAdvice(
+        acknowledgeMessages(RESOLVING_GROUP, copies),
+        "any dead letter that this command has already redelivered or republished may still be listed");
   }
 
   /** No filter applies to the retry topic, and a copy there needs no original. */
@@ -174,30 +186,69 @@ final class DeadLetterMover {
   }
 
   private CompletableFuture<Void> redeliverOriginals(List<String> ids) {
-    return resolveBatches(
-        ids,
-        /* copiesBodies= */ false,
-        letters ->
-            unacknowledgeOriginals(letters)
-                .exceptionallyCompose(
-                    failure -> {
-                      boolean needsCopies =
-                          LeaderRequests.unwrapFailure(failure) instanceof PomeloException e
-                              && (e.getErrorCode() == ErrorCode.MESSAGE_NOT_FOUND
-                                  || e.getErrorCode() == ErrorCode.SUBSCRIPTION_CONFLICT);
-                      return needsCopies
-                          ? replaceOriginals(letters, failure)
-                          : CompletableFuture.failedFuture(failure);
-                    }));
+    return resolveBatches(ids, /* copiesBodies= */ false, this::unacknowledgeOriginals);
   }
 
   /** An original can expire until it is unacknowledged, so it is looked up again afterward. */
   private CompletableFuture<Void> unacknowledgeOriginals(List<DeadLetter> letters) {
-
+    Set<QueueName> changedQueues = ConcurrentHashMap.newKeySet();
     return LeaderRequests.mapEach(letters, letter -> readOriginal(letter, 0))
-        .thenCompose(originals -> runForEachTopic(originals, this::unacknowledgeOffsets))
         .thenCompose(
-            changed -> LeaderRequests.runForEach(letters, letter -> readOriginal(letter, 0)));
+            originals ->
+                runForEachTopic(
+                    originals,
+                    (topic, offsets) -> unacknowledgeOffsets(topic, offsets, changedQueues)))
+        .thenCompose(
+            changed -> LeaderRequests.runForEach(letters, letter -> readOriginal(letter, 0)))
+        .exceptionallyCompose(
+            failure ->
+                resolveRedelivered(letters, changedQueues)
+                    .thenCompose(
+                        remaining ->
+                            needsCopies(failure)
+                                ? replaceOriginals(remaining, failure)
+                                : CompletableFuture.failedFuture(failure)));
+  }
+
+  /** The client's own conflict reports a call that has not returned, which a copy would overlap. */
+  private static boolean needsCopies(Throwable failure) {
+    return LeaderRequests.hasErrorCode(failure, ErrorCode.MESSAGE_NOT_FOUND)
+        || (LeaderRequests.unwrapFailure(failure) instanceof RequestException e
+            && e.getErrorCode() == ErrorCode.SUBSCRIPTION_CONFLICT);
+  }
+
+  /**
+   * Resolves the letters that have an original in {@code changedQueues}, and returns the others.
+   */
+  private CompletableFuture<List<DeadLetter>> resolveRedelivered(
+      List<DeadLetter> letters, Set<QueueName> changedQueues) {
+    if (changedQueues.isEmpty()) {
+      return CompletableFuture.completedFuture(letters);
+    }
+    return LeaderRequests.mapEach(letters, letter -> hasOriginalIn(letter, changedQueues))
+        .thenCompose(
+            results -> {
+              List<MessageDetails> redelivered = new ArrayList<>();
+              List<DeadLetter> remaining = new ArrayList<>();
+              for (int index = 0; index < letters.size(); index++) {
+                if (results.get(index)) {
+                  redelivered.add(letters.get(index).copy());
+                } else {
+                  remaining.add(letters.get(index));
+                }
+              }
+              return acknowledgeLetters(redelivered).thenApply(resolved -> remaining);
+            });
+  }
+
+  private CompletableFuture<Boolean> hasOriginalIn(DeadLetter letter, Set<QueueName> queues) {
+    return readOriginal(letter, 0)
+        .thenApply(original -> queues.contains(new QueueName(original.topic(), original.queue())))
+        .exceptionallyCompose(
+            failure ->
+                LeaderRequests.hasErrorCode(failure, ErrorCode.MESSAGE_NOT_FOUND)
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /**
@@ -351,20 +402,52 @@ final class DeadLetterMover {
                 new SubscriptionId(subscriber, topic.topicId()),
                 /* createsSubscription= */ subscriber.equals(RESOLVING_GROUP),
                 Action.ACKNOWLEDGE,
-                offsets));
+                offsets,
+                ChangeProgressRequest.ANY_LAYOUT));
   }
 
+  /** Omits the offsets in {@code changedQueues}, and adds the queues of each successful request. */
   private CompletableFuture<Void> unacknowledgeOffsets(
-      TopicMetadata topic, List<Map.Entry<QueueMetadata, Long>> offsets) {
+      TopicMetadata topic,
+      List<Map.Entry<QueueMetadata, Long>> offsets,
+      Set<QueueName> changedQueues) {
+    Map<Integer, List<Map.Entry<QueueMetadata, Long>>> offsetsByGroupId = new TreeMap<>();
+    List<QueueMetadata> sealedQueues = new ArrayList<>();
+    for (Map.Entry<QueueMetadata, Long> offset : offsets) {
+      QueueMetadata queue = offset.getKey();
+      if (!changedQueues.contains(new QueueName(topic.name(), queue.index()))) {
+        offsetsByGroupId.computeIfAbsent(queue.groupId(), groupId -> new ArrayList<>()).add(offset);
+        QueueMetadata current = topic.findQueue(queue.groupId(), queue.queueId());
+        if (current != null && current.isSealed()) {
+          sealedQueues.add(current);
+        }
+      }
+    }
     Supplier<CompletableFuture<Void>> change =
         () ->
-            requests.changeProgress(
-                new SubscriptionId(consumerGroup, topic.topicId()), Action.REDELIVER, offsets);
-    List<QueueMetadata> sealedQueues =
-        offsets.stream().map(Map.Entry::getKey).filter(QueueMetadata::isSealed).toList();
-    return sealedQueues.isEmpty()
-        ? change.get()
-        : GrantSuspension.runSuspended(requests, consumerGroup, topic, sealedQueues, change);
+            LeaderRequests.runForEach(
+                List.copyOf(offsetsByGroupId.values()),
+                part ->
+                    requests
+                        .changeProgress(
+                            new SubscriptionId(consumerGroup, topic.topicId()),
+                            /* createsSubscription= */ false,
+                            Action.REDELIVER,
+                            part,
+                            topic.layoutVersion())
+                        .thenRun(
+                            () ->
+                                part.forEach(
+                                    offset ->
+                                        changedQueues.add(
+                                            new QueueName(
+                                                topic.name(), offset.getKey().index())))));
+    return requests.retryAfterSeal(
+        sealedQueues.isEmpty()
+            ? change.get()
+            : GrantSuspension.runSuspended(requests, consumerGroup, topic, sealedQueues, change),
+        topic,
+        current -> unacknowledgeOffsets(current, offsets, changedQueues));
   }
 
   /** Passes the offsets of {@code targets} in each topic to {@code operation}. */

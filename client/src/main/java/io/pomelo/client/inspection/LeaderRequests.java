@@ -46,6 +46,11 @@ public final class LeaderRequests {
   /** Leaves part of a leader's limit on concurrent searches to other clients. */
   private static final int MAX_CONCURRENCY = 12;
 
+  private static final Duration LAYOUT_POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** The controller publishes a seal up to 2 s after its source has applied it. */
+  private static final int MAX_LAYOUT_POLLS = 50;
+
   private final ClusterClient cluster;
   private final @Nullable UnreachableGroups outage;
 
@@ -102,6 +107,38 @@ public final class LeaderRequests {
               }
             })
         .thenApply(MetadataLookup::new);
+  }
+
+  /**
+   * If {@code change} fails because {@code topic} has new queues, passes the new layout to {@code
+   * retry}.
+   */
+  CompletableFuture<Void> retryAfterSeal(
+      CompletableFuture<Void> change,
+      TopicMetadata topic,
+      Function<TopicMetadata, CompletableFuture<Void>> retry) {
+    return change.exceptionallyCompose(
+        failure ->
+            hasErrorCode(failure, ErrorCode.QUEUE_SEALED)
+                ? awaitNewQueues(topic, failure, MAX_LAYOUT_POLLS).thenCompose(retry)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<TopicMetadata> awaitNewQueues(
+      TopicMetadata topic, Throwable refusal, int remainingPollCount) {
+    return loadView()
+        .thenCompose(
+            view -> {
+              TopicMetadata current = view.findTopic(topic.topicId());
+              if (current == null || remainingPollCount == 0) {
+                return CompletableFuture.failedFuture(refusal);
+              }
+              return current.hasQueueOpenedAfter(topic.layoutVersion())
+                  ? CompletableFuture.completedFuture(current)
+                  : supplyAfter(LAYOUT_POLL_INTERVAL, runtime -> true)
+                      .thenCompose(
+                          elapsed -> awaitNewQueues(topic, refusal, remainingPollCount - 1));
+            });
   }
 
   <T> CompletableFuture<T> sendRequest(int groupId, Call<T> call) {
@@ -177,7 +214,12 @@ public final class LeaderRequests {
   /** Applies {@code action} at the given offsets, in as many requests as their number needs. */
   public CompletableFuture<Void> changeProgress(
       SubscriptionId subscription, Action action, List<Map.Entry<QueueMetadata, Long>> offsets) {
-    return changeProgress(subscription, /* createsSubscription= */ false, action, offsets);
+    return changeProgress(
+        subscription,
+        /* createsSubscription= */ false,
+        action,
+        offsets,
+        ChangeProgressRequest.ANY_LAYOUT);
   }
 
   /** Fails as an acknowledgement of {@code offsets} would, and moves no offset. */
@@ -196,10 +238,13 @@ public final class LeaderRequests {
       SubscriptionId subscription,
       boolean createsSubscription,
       Action action,
-      List<Map.Entry<QueueMetadata, Long>> offsets) {
+      List<Map.Entry<QueueMetadata, Long>> offsets,
+      long layoutVersion) {
     return sendChanges(
         offsets,
-        part -> new ChangeProgressRequest(subscription, createsSubscription, action, part));
+        part ->
+            new ChangeProgressRequest(subscription, createsSubscription, action, part)
+                .withLayoutVersion(layoutVersion));
   }
 
   private CompletableFuture<Void> sendChanges(

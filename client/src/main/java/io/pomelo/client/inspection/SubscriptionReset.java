@@ -1,15 +1,19 @@
 package io.pomelo.client.inspection;
 
 import io.pomelo.client.ResetPlan;
+import io.pomelo.client.ResetPlan.QueueReset;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.HandoverState;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
+import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.ResetQueueRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.inspection.SubscriptionStatus;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
@@ -19,11 +23,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -33,7 +39,8 @@ import java.util.stream.Collectors;
  */
 final class SubscriptionReset {
   private final LeaderRequests requests;
-  private final TopicMetadata topic;
+  private final ResetPlan plan;
+  private TopicMetadata topic;
   private final SubscriptionId subscription;
   private final Map<QueueMetadata, Long> offsetsByQueue = new LinkedHashMap<>();
 
@@ -43,6 +50,7 @@ final class SubscriptionReset {
 
   SubscriptionReset(LeaderRequests requests, ResetPlan plan) {
     this.requests = requests;
+    this.plan = plan;
     topic = plan.topic();
     subscription = new SubscriptionId(plan.consumerGroup(), topic.topicId());
     List<QueueMetadata> queues = topic.listQueues();
@@ -73,8 +81,9 @@ final class SubscriptionReset {
                   .thenCompose(
                       checked ->
                           replayedQueues.isEmpty()
-                              ? resetGenerations()
-                              : resetSuspended(replayedQueues));
+                              ? changeQueues(Set.of())
+                              : checkSuspension()
+                                  .thenCompose(supported -> resetSuspended(replayedQueues)));
             });
   }
 
@@ -88,7 +97,44 @@ final class SubscriptionReset {
             requests
                 .loadView()
                 .thenAccept(this::removeMissingQueues)
-                .thenCompose(removed -> resetGenerations()));
+                .thenCompose(removed -> changeQueues(Set.copyOf(replayedQueues))));
+  }
+
+  /** Fails if a broker group that cannot suspend the subscription has members. */
+  private CompletableFuture<Void> checkSuspension() {
+    return LeaderRequests.runForEach(
+        topic.listGroupIds(),
+        groupId -> checkBelowVersion3(groupId, () -> checkNoMembers(groupId)));
+  }
+
+  private CompletableFuture<Void> checkNoMembers(int groupId) {
+    return requests
+        .readAllPages(
+            groupId,
+            FrameType.LIST_SUBSCRIPTIONS,
+            cursor -> new ListSubscriptionsRequest(subscription.consumerGroup(), cursor),
+            SubscriptionStatus::decode)
+        .thenAccept(
+            statuses -> {
+              if (statuses.stream()
+                  .anyMatch(
+                      status -> status.topicId() == topic.topicId() && status.memberCount() > 0)) {
+                throw new PomeloException(
+                    ErrorCode.UNSUPPORTED_REQUEST,
+                    "this reset replays a sealed queue of topic '%s', and broker group %d needs format version 3 to keep running consumers in order, so the progress is unchanged; finish the upgrade, or stop the consumers"
+                        .formatted(topic.name(), groupId));
+              }
+            });
+  }
+
+  private CompletableFuture<Void> checkBelowVersion3(
+      int groupId, Supplier<CompletableFuture<Void>> check) {
+    return GrantSuspension.checkSupport(requests, subscription, groupId)
+        .exceptionallyCompose(
+            failure ->
+                LeaderRequests.hasErrorCode(failure, ErrorCode.UNSUPPORTED_REQUEST)
+                    ? check.get()
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Fails if a successor may have to replay single keys, and its broker group cannot. */
@@ -106,12 +152,8 @@ final class SubscriptionReset {
     return LeaderRequests.runForEach(
         List.copyOf(offsetsByGroupId.entrySet()),
         group ->
-            GrantSuspension.checkSupport(requests, subscription, group.getKey())
-                .exceptionallyCompose(
-                    failure ->
-                        LeaderRequests.hasErrorCode(failure, ErrorCode.UNSUPPORTED_REQUEST)
-                            ? checkFullReplay(group.getKey(), group.getValue())
-                            : CompletableFuture.failedFuture(failure)));
+            checkBelowVersion3(
+                group.getKey(), () -> checkFullReplay(group.getKey(), group.getValue())));
   }
 
   /** Fails unless {@code offsetsByQueueId} skip no retained message. */
@@ -134,41 +176,99 @@ final class SubscriptionReset {
             });
   }
 
-  /** While the members release their queues, the controller may remove empty sealed ones. */
-  private void removeMissingQueues(MetadataLookup view) {
+  /**
+   * Adopts and returns the current layout, from which the controller may have removed empty sealed
+   * queues.
+   */
+  TopicMetadata removeMissingQueues(MetadataLookup view) {
     TopicMetadata current = view.getMetadata().getTopic(topic.name());
-    if (!current.queueRanges().equals(topic.queueRanges())) {
-      throw newStalePlanException(topic);
+    // After a restore, the same offsets can name other messages.
+    if (!current.queueRanges().equals(topic.queueRanges())
+        || current.layoutVersion() < topic.layoutVersion()
+        || RestoreGeneration.getGeneration(current.layoutVersion())
+            != RestoreGeneration.getGeneration(topic.layoutVersion())) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "the queues of topic '"
+              + topic.name()
+              + "' have changed since the reset was planned; plan it again");
     }
     offsetsByQueue
         .keySet()
         .removeIf(queue -> current.findQueue(queue.groupId(), queue.queueId()) == null);
+    topic = current;
+    return current;
   }
 
-  static PomeloException newStalePlanException(TopicMetadata topic) {
-    return new PomeloException(
-        ErrorCode.METADATA_STALE,
-        "the queues of topic '"
-            + topic.name()
-            + "' have changed since the reset was planned; plan it again");
+  private CompletableFuture<Void> changeQueues(Set<QueueMetadata> replayedQueues) {
+    return LeaderRequests.addAdvice(
+        requests.retryAfterSeal(
+            rewindSuccessors(replayedQueues).thenCompose(rewound -> resetGenerations()),
+            topic,
+            this::applyToLayout),
+        "only some queues may have been reset, so repeat the reset");
+  }
+
+  /** Newer queues go first, so that a command that dies leaves no gap behind a replayed queue. */
+  private CompletableFuture<Void> rewindSuccessors(Set<QueueMetadata> replayedQueues) {
+    Set<Integer> rewoundIndexes =
+        plan.queues().stream()
+            .filter(reset -> reset.newOffset() <= reset.committedOffset())
+            .map(QueueReset::queue)
+            .collect(Collectors.toSet());
+    CompletableFuture<Void> result = CompletableFuture.allOf();
+    for (List<QueueMetadata> generation : groupByGeneration().descendingMap().values()) {
+      List<Map.Entry<QueueMetadata, Long>> offsets =
+          generation.stream()
+              .filter(queue -> rewoundIndexes.contains(queue.index()))
+              .filter(
+                  queue ->
+                      topic.listPredecessors(queue).stream().anyMatch(replayedQueues::contains))
+              .map(queue -> Map.entry(queue, getOffset(queue)))
+              .toList();
+      result = result.thenCompose(previous -> setOffsets(offsets));
+    }
+    return result;
   }
 
   /** Predecessors go first, so that the owner of a successor finds them unfinished again. */
   private CompletableFuture<Void> resetGenerations() {
     CompletableFuture<Void> result = CompletableFuture.allOf();
-    for (List<QueueMetadata> generation :
-        offsetsByQueue.keySet().stream()
-            .collect(
-                Collectors.groupingBy(
-                    QueueMetadata::openedVersion, TreeMap::new, Collectors.toList()))
-            .values()) {
+    for (List<QueueMetadata> generation : groupByGeneration().values()) {
       result =
           result
               .thenCompose(previous -> resetQueues(generation))
               .thenCompose(reset -> readPendingKeys(generation));
     }
-    return LeaderRequests.addAdvice(
-        result, "only some queues may have been reset, so repeat the reset");
+    return result;
+  }
+
+  private NavigableMap<Long, List<QueueMetadata>> groupByGeneration() {
+    return offsetsByQueue.keySet().stream()
+        .collect(
+            Collectors.groupingBy(QueueMetadata::openedVersion, TreeMap::new, Collectors.toList()));
+  }
+
+  /** Applies the plan again. All messages of its queues' new successors are newer than the plan. */
+  private CompletableFuture<Void> applyToLayout(TopicMetadata current) {
+    Map<Integer, QueueReset> resetsByIndex = new HashMap<>();
+    plan.queues().forEach(reset -> resetsByIndex.put(reset.queue(), reset));
+    List<QueueReset> resets = new ArrayList<>();
+    for (QueueMetadata queue : current.listQueues()) {
+      QueueReset planned = resetsByIndex.get(queue.index());
+      if (planned != null) {
+        resets.add(planned);
+      } else if (queue.openedVersion() > topic.layoutVersion()
+          && current.listPredecessors(queue).stream()
+              .map(QueueMetadata::index)
+              .anyMatch(resetsByIndex::containsKey)) {
+        resets.add(new QueueReset(queue.index(), /* committedOffset= */ 0, /* newOffset= */ 0));
+      }
+    }
+    SubscriptionReset repetition =
+        new SubscriptionReset(requests, new ResetPlan(plan.consumerGroup(), current, resets));
+    repetition.pendingKeysByIndex.putAll(pendingKeysByIndex);
+    return repetition.applyPlan();
   }
 
   private CompletableFuture<Void> resetQueues(List<QueueMetadata> queues) {
@@ -199,7 +299,8 @@ final class SubscriptionReset {
             new QueueOffset(queue.queueId(), getOffset(queue)),
             topic.listPredecessors(queue).stream()
                 .flatMap(predecessor -> getPendingKeys(predecessor).stream())
-                .toList());
+                .toList(),
+            topic.layoutVersion());
     return requests
         .sendRequest(queue.groupId(), Call.withEmptyResponse(FrameType.RESET_QUEUE, request))
         .thenAccept(response -> {})
@@ -213,7 +314,11 @@ final class SubscriptionReset {
 
   private CompletableFuture<Void> setOffsets(List<Map.Entry<QueueMetadata, Long>> offsets) {
     return requests.changeProgress(
-        subscription, /* createsSubscription= */ true, ChangeProgressRequest.Action.RESET, offsets);
+        subscription,
+        /* createsSubscription= */ true,
+        ChangeProgressRequest.Action.RESET,
+        offsets,
+        topic.layoutVersion());
   }
 
   private CompletableFuture<Void> readPendingKeys(List<QueueMetadata> queues) {

@@ -16,6 +16,8 @@ import java.util.List;
  *     filter has changed since
  * @param checkedOffsets offsets that stay unchanged, but for which the leader refuses the request
  *     if it would refuse {@code action}. A broker before version 0.3 ignores them
+ * @param layoutVersion that of the sender's layout. The response is QUEUE_SEALED if the topic has
+ *     opened a queue since. A broker before version 0.3 ignores it
  */
 public record ChangeProgressRequest(
     SubscriptionId subscription,
@@ -23,9 +25,13 @@ public record ChangeProgressRequest(
     Action action,
     List<QueueOffset> offsets,
     long acceptedAtMs,
-    List<QueueOffset> checkedOffsets)
+    List<QueueOffset> checkedOffsets,
+    long layoutVersion)
     implements Encodable {
   public static final int MAX_OFFSETS = 512;
+
+  /** The value of an absent {@code layoutVersion}. */
+  public static final long ANY_LAYOUT = Long.MAX_VALUE;
 
   /** The value of an absent {@code acceptedAtMs}. */
   private static final long ALWAYS_ACCEPTED = Long.MAX_VALUE;
@@ -67,13 +73,19 @@ public record ChangeProgressRequest(
         action,
         offsets,
         action == Action.REDELIVER ? NEVER_ACCEPTED : ALWAYS_ACCEPTED,
-        List.of());
+        List.of(),
+        ANY_LAYOUT);
+  }
+
+  public ChangeProgressRequest withLayoutVersion(long version) {
+    return new ChangeProgressRequest(
+        subscription, createsSubscription, action, offsets, acceptedAtMs, checkedOffsets, version);
   }
 
   /** Returns a request that moves no offset, and is refused if this one would be. */
   public ChangeProgressRequest toCheck() {
     return new ChangeProgressRequest(
-        subscription, createsSubscription, action, List.of(), acceptedAtMs, offsets);
+        subscription, createsSubscription, action, List.of(), acceptedAtMs, offsets, layoutVersion);
   }
 
   public static ChangeProgressRequest decode(ByteBuf source) {
@@ -83,7 +95,8 @@ public record ChangeProgressRequest(
         EnumCodec.readConstant(source, Action.class),
         Wire.readList(source, MAX_OFFSETS, QueueOffset::decode),
         source.isReadable() ? source.readLong() : ALWAYS_ACCEPTED,
-        source.isReadable() ? Wire.readList(source, MAX_OFFSETS, QueueOffset::decode) : List.of());
+        source.isReadable() ? Wire.readList(source, MAX_OFFSETS, QueueOffset::decode) : List.of(),
+        source.isReadable() ? source.readLong() : ANY_LAYOUT);
   }
 
   @Override
@@ -92,11 +105,15 @@ public record ChangeProgressRequest(
     target.writeBoolean(createsSubscription);
     EnumCodec.writeConstant(target, action);
     Wire.writeList(target, offsets);
-    if (acceptedAtMs != ALWAYS_ACCEPTED || !checkedOffsets.isEmpty()) {
+    boolean hasCheckedOffsets = !checkedOffsets.isEmpty() || layoutVersion != ANY_LAYOUT;
+    if (acceptedAtMs != ALWAYS_ACCEPTED || hasCheckedOffsets) {
       target.writeLong(acceptedAtMs);
     }
-    if (!checkedOffsets.isEmpty()) {
+    if (hasCheckedOffsets) {
       Wire.writeList(target, checkedOffsets);
+    }
+    if (layoutVersion != ANY_LAYOUT) {
+      target.writeLong(layoutVersion);
     }
   }
 }

@@ -11,9 +11,10 @@ import java.util.List;
  * keys unacknowledged. It creates a missing subscription. The response is empty.
  *
  * @param replayedKeys the low 32 bits of those keys' hashes
+ * @param layoutVersion see {@link ChangeProgressRequest#layoutVersion}
  */
 public record ResetQueueRequest(
-    SubscriptionId subscription, QueueOffset start, List<Integer> replayedKeys)
+    SubscriptionId subscription, QueueOffset start, List<Integer> replayedKeys, long layoutVersion)
     implements Encodable {
   public static final int MAX_KEYS = 1 << 16;
 
@@ -21,7 +22,8 @@ public record ResetQueueRequest(
     return new ResetQueueRequest(
         SubscriptionId.decode(source),
         QueueOffset.decode(source),
-        Wire.readList(source, MAX_KEYS, ByteBuf::readInt));
+        Wire.readList(source, MAX_KEYS, ByteBuf::readInt),
+        source.readLong());
   }
 
   @Override
@@ -29,5 +31,6 @@ public record ResetQueueRequest(
     subscription.encode(target);
     start.encode(target);
     Wire.writeList(target, replayedKeys, ByteBuf::writeInt);
+    target.writeLong(layoutVersion);
   }
 }

@@ -103,6 +103,11 @@ public record TopicMetadata(
     return queueRanges.get(low);
   }
 
+  /** Returns whether a split or a move has followed metadata version {@code knownVersion}. */
+  public boolean hasQueueOpenedAfter(long knownVersion) {
+    return queueRanges.stream().anyMatch(range -> range.openedVersion() > knownVersion);
+  }
+
   /** Returns the number of open queues. */
   public int getQueueCount() {
     return queueRanges.stream().mapToInt(QueueRange::queueCount).sum();

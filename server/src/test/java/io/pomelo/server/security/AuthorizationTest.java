@@ -511,7 +511,11 @@ class AuthorizationTest {
     bodies.put(FrameType.SUSPEND_GRANTS, new SuspendGrantsRequest(subscription, 1, false));
     bodies.put(
         FrameType.RESET_QUEUE,
-        new ResetQueueRequest(subscription, new QueueOffset(queueId, 0), List.of()));
+        new ResetQueueRequest(
+            subscription,
+            new QueueOffset(queueId, 0),
+            List.of(),
+            ChangeProgressRequest.ANY_LAYOUT));
     bodies.put(FrameType.DELETE_SUBSCRIPTION, subscription);
     return bodies;
   }

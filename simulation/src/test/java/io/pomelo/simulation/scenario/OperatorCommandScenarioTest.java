@@ -12,7 +12,6 @@ import io.pomelo.client.MessageAdmin;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.TopicSettings;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.BacklogPolicy;
@@ -94,7 +93,6 @@ class OperatorCommandScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-mixed-redelivery-delivers-twice", message = "Expecting actual")
   void redeliveryCopiesOnlyTheLettersWhoseOriginalsAreRefused() {
     List<String> letterIds = addLettersOfTwoTopics();
     split.startHandler(split.newConsumer().topics("plain").filteredTopic(NAME, "TAGS = 'new'"));
@@ -105,7 +103,6 @@ class OperatorCommandScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-mixed-redelivery-delivers-twice", message = "Expecting actual")
   void failedRedeliveryListsOnlyTheLettersThatItDidNotDeliver() {
     scenario.awaitResult(
         split.admin.alterTopicAsync(

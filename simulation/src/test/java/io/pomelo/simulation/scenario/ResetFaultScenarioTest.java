@@ -10,7 +10,7 @@ import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.DeadLetterAdmin.Resolution;
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
-import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.client.Transaction;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.SuspendGrantsRequest;
@@ -25,7 +25,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ResetFaultScenarioTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "growth-seal-during-reset-leaves-gap", message = "Expecting actual")
   void resetIncludesTheSuccessorsOfAQueueThatIsSealedDuringIt(boolean isMove) {
     SplitTopic split = new SplitTopic(isMove ? 2 : 1);
     split.startConsumer(ConsumerBuilder::ordered);
@@ -46,7 +45,6 @@ class ResetFaultScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "growth-seal-during-reset-leaves-gap", message = "Expecting actual")
   void successorWaitsForARedeliveryThatBeganBeforeTheSeal(boolean isMove) {
     SplitTopic split = new SplitTopic(isMove ? 2 : 1);
     split.createSubscription();
@@ -70,7 +68,24 @@ class ResetFaultScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-interrupted-reset-leaves-gap", message = "Expecting actual")
+  void removalOfAnEmptySealedQueueLeavesAPlanValid() {
+    SplitTopic split = new SplitTopic(1);
+    split.startConsumer(ConsumerBuilder::ordered);
+    Transaction transaction = split.prepareTransaction("rolled back");
+    split.raiseQueueCount(2);
+    split.sendBodies("1");
+    ResetPlan plan = split.planReset(ResetTarget.toEarliest());
+    split.scenario.awaitResult(transaction.rollbackAsync());
+    assertThat(split.collectBodies()).containsExactly("1");
+    assertThat(split.scenario.awaitResult(split.admin.describeTopicAsync(NAME)).sealedRanges())
+        .isEmpty();
+
+    split.applyReset(plan);
+
+    assertThat(split.collectBodies()).containsExactly("1");
+  }
+
+  @Test
   void resetThatDiesAfterItsFirstChangeLeavesNoGap() {
     SplitTopic split = new SplitTopic(1);
     startAcrossSplit(split);
@@ -87,7 +102,6 @@ class ResetFaultScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-interrupted-reset-leaves-gap", message = "Expecting actual")
   void replayOfASealedQueueBelowFormatVersion3NeedsStoppedConsumers() {
     SplitTopic split = new SplitTopic(Scenario.startAtFormatVersion(FormatVersion.V2));
     Consumer consumer = startAcrossSplit(split);

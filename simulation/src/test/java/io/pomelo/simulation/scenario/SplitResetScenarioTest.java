@@ -11,7 +11,6 @@ import io.pomelo.client.Message;
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.client.Transaction;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.metadata.GroupStatus;
@@ -85,7 +84,6 @@ class SplitResetScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "core-redelivery-overlaps-key-in-drop-topic", message = "Expecting actual")
   void redeliveryChangesNothingIfACallDoesNotReturn() {
     split.createSubscription();
     String letterId =

@@ -98,8 +98,7 @@ final class SplitTopic {
   }
 
   ResetPlan planReset(ResetTarget target) {
-    // A move after a split seals empty queues, whose removal would make the plan stale.
-    scenario.runForMs(2000);
+
     return scenario.awaitResult(admin.getConsumerGroups().planResetAsync(NAME, NAME, target));
   }
 

@@ -3,6 +3,7 @@ package io.pomelo.broker.consumer.group;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.protocol.inspection.SubscriptionId;
 
@@ -11,16 +12,22 @@ import io.pomelo.protocol.inspection.SubscriptionId;
  *
  * @param isReset whether an operator asked for it. Otherwise it aligns a start, and has no effect
  *     unless {@code start} is still the queue's watermark
+ * @param layoutVersion see {@link ChangeProgressRequest#layoutVersion}
  */
 record ProgressReplacement(
-    SubscriptionId subscription, QueueOffset start, QueueProgress progress, boolean isReset)
+    SubscriptionId subscription,
+    QueueOffset start,
+    QueueProgress progress,
+    boolean isReset,
+    long layoutVersion)
     implements Encodable {
   static ProgressReplacement decode(ByteBuf source) {
     return new ProgressReplacement(
         SubscriptionId.decode(source),
         QueueOffset.decode(source),
         QueueProgress.decode(source),
-        source.readBoolean());
+        source.readBoolean(),
+        source.isReadable() ? source.readLong() : ChangeProgressRequest.ANY_LAYOUT);
   }
 
   @Override
@@ -29,5 +36,6 @@ record ProgressReplacement(
     start.encode(target);
     progress.encode(target);
     target.writeBoolean(isReset);
+    target.writeLong(layoutVersion);
   }
 }

@@ -14,6 +14,7 @@ import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.growth.DescribeHandoverRequest;
 import io.pomelo.protocol.growth.DescribeHandoverResponse;
 import io.pomelo.protocol.growth.HandoverState;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.NodeMetadata;
@@ -302,7 +303,12 @@ final class StartAligner {
                 .proposer()
                 .proposeCommand(
                     CommandType.REPLACE_PROGRESS,
-                    new ProgressReplacement(id, start, progress, /* isReset= */ false));
+                    new ProgressReplacement(
+                        id,
+                        start,
+                        progress,
+                        /* isReset= */ false,
+                        ChangeProgressRequest.ANY_LAYOUT));
       }
     }
 

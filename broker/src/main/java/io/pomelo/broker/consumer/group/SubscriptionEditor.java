@@ -107,6 +107,7 @@ final class SubscriptionEditor {
   }
 
   private void proposeChange(Request request, ChangeProgressRequest change) {
+    checkLayout(change.subscription(), change.layoutVersion());
     // An owner that reports the message as blocking learns of its acknowledgement from the next
     // response. That avoids the duplicates of other keys that a new grant causes.
     boolean renewsGrants =
@@ -138,6 +139,9 @@ final class SubscriptionEditor {
     Subscription subscription;
     Map<Integer, QueueProgress> progressBySlot;
     try {
+      if (state.getFormatVersion() >= FormatVersion.V3) {
+        checkLayout(change.subscription(), change.layoutVersion());
+      }
       subscription = getSubscription(change.subscription(), change.createsSubscription());
       progressBySlot =
           computeChanges(subscription, change.action(), change.offsets(), state.getFormatVersion());
@@ -240,7 +244,11 @@ final class SubscriptionEditor {
               activeScanCount--;
               ProgressReplacement replacement =
                   new ProgressReplacement(
-                      reset.subscription(), reset.start(), progress, /* isReset= */ true);
+                      reset.subscription(),
+                      reset.start(),
+                      progress,
+                      /* isReset= */ true,
+                      reset.layoutVersion());
               request.runOrRefuse(
                   () ->
                       proposer.proposeRequest(request, CommandType.REPLACE_PROGRESS, replacement));
@@ -262,6 +270,7 @@ final class SubscriptionEditor {
     }
     Subscription subscription;
     try {
+      checkLayout(id, replacement.layoutVersion());
       subscription = getSubscription(id, /* createsSubscription= */ replacement.isReset());
       checkOffset(subscription, Action.RESET, start);
     } catch (PomeloException refusal) {
@@ -295,6 +304,17 @@ final class SubscriptionEditor {
     return subscription == null
         ? state.addSubscription(id, SubscriptionHistory.Start.EARLIEST)
         : subscription;
+  }
+
+  /** A sender that does not know a successor neither suspends it nor moves it back. */
+  private void checkLayout(SubscriptionId id, long layoutVersion) {
+    TopicMetadata topic = state.getQueueTable().findTopicById(id.topicId());
+    if (topic != null && topic.hasQueueOpenedAfter(layoutVersion)) {
+      throw new PomeloException(
+          ErrorCode.QUEUE_SEALED,
+          "topic '%s' was split or moved after layout version %d"
+              .formatted(topic.name(), layoutVersion));
+    }
   }
 
   private boolean containsQueue(Subscription subscription, int queueId) {
