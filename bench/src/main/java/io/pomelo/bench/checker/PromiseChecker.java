@@ -369,7 +369,7 @@ public final class PromiseChecker {
           ViolationType.REORDERED, group, delivery, timer + " after message " + latest.id);
     }
     timer.orderScope = scope;
-    timer.indexInKey = scope.deliveredCount++;
+
     recentMessages.markIndependent(timer.id);
   }
 
@@ -403,13 +403,13 @@ public final class PromiseChecker {
     }
     if (isIndependent) {
       checkIndependentTimer(group, message, delivery);
-      return;
     }
-    message.indexInKey = key.deliveredCount++;
-    if (key.lastDeliveredId != TrackedMessage.NO_ID) {
-      recentMessages.setSuccessorId(key.lastDeliveredId, message.id);
+    KeyHistory scope = message.orderScope;
+    message.indexInKey = scope.deliveredCount++;
+    if (scope.lastDeliveredId != TrackedMessage.NO_ID) {
+      recentMessages.setSuccessorId(scope.lastDeliveredId, message.id);
     }
-    key.lastDeliveredId = message.id;
+    scope.lastDeliveredId = message.id;
   }
 
   private void recordRedelivery(String group, long id, Delivery delivery) {

@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class RecentMessages {
   private static final List<ViolationType> TYPES = List.of(ViolationType.values());
 
-  // A slot is: u24 id / capacity | u8 index in TYPES + 1, or 0 | i32 successor id - id, or 0.
+  // A slot is: u24 id / capacity | u1 independent | u7 index in TYPES + 1, or 0
+  // | i32 successor id - id, or 0.
   private static final int GENERATION_SHIFT = 40;
   private static final int PROHIBITION_SHIFT = 32;
-  private static final int INDEPENDENT_DISTANCE = Integer.MIN_VALUE;
+  private static final long INDEPENDENT_BIT = 1L << 39;
 
   private final AtomicLongArray slots;
 
@@ -23,10 +24,12 @@ final class RecentMessages {
     slots = new AtomicLongArray(capacity);
   }
 
+  /** Both messages are independent, or neither is. */
   void setSuccessorId(long id, long successorId) {
     long distance = successorId - id;
     if (distance == (int) distance) {
-      writeSlot(id, Integer.toUnsignedLong((int) distance));
+      writeSlot(
+          id, (readSlot(successorId) & INDEPENDENT_BIT) | Integer.toUnsignedLong((int) distance));
     }
   }
 
@@ -36,13 +39,13 @@ final class RecentMessages {
     return distance == 0 ? TrackedMessage.NO_ID : id + distance;
   }
 
-  /** Notes that the message has no fixed position in its key, and so no successor. */
+  /** Notes that the message is ordered only with the timers of its key and queue. */
   void markIndependent(long id) {
-    writeSlot(id, Integer.toUnsignedLong(INDEPENDENT_DISTANCE));
+    writeSlot(id, INDEPENDENT_BIT);
   }
 
   boolean isIndependent(long id) {
-    return (int) readSlot(id) == INDEPENDENT_DISTANCE;
+    return (readSlot(id) & INDEPENDENT_BIT) != 0;
   }
 
   void setProhibition(long id, ViolationType type) {
@@ -50,7 +53,7 @@ final class RecentMessages {
   }
 
   @Nullable ViolationType getProhibition(long id) {
-    int code = (int) (readSlot(id) >>> PROHIBITION_SHIFT);
+    int code = (int) ((readSlot(id) & ~INDEPENDENT_BIT) >>> PROHIBITION_SHIFT);
     return code == 0 ? null : TYPES.get(code - 1);
   }
 

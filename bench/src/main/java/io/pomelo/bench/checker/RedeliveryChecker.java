@@ -8,7 +8,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * never 4. It has state only for keys that are in the middle of a replay. Thread-safe.
  */
 final class RedeliveryChecker {
-  private record GroupKey(String group, String topic, String key) {}
+  private static final int ALL_QUEUES = -1;
+
+  private record GroupKey(String group, String topic, String key, int timerQueue) {}
 
   private record Replay(int queue, long offset, long expectedId) {}
 
@@ -22,10 +24,15 @@ final class RedeliveryChecker {
   }
 
   void checkDelivery(String group, Delivery delivery, long messageId, boolean redelivered) {
-    if ((!redelivered && replays.isEmpty()) || recentMessages.isIndependent(messageId)) {
+    if (!redelivered && replays.isEmpty()) {
       return;
     }
-    GroupKey groupKey = new GroupKey(group, delivery.topic(), delivery.key());
+    GroupKey groupKey =
+        new GroupKey(
+            group,
+            delivery.topic(),
+            delivery.key(),
+            recentMessages.isIndependent(messageId) ? delivery.queue() : ALL_QUEUES);
     Replay replay = replays.remove(groupKey);
     if (replay != null
         && messageId != replay.expectedId()

@@ -197,6 +197,26 @@ class TimerCheckTest {
     history.assertViolations(ViolationType.REORDERED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,", "true,SKIPPED"})
+  void checksTheReplayOfTimersInEachQueueAfterASeal(boolean hasGap, ViolationType expected) {
+    history.checker.expectSealedQueues();
+    TrackedMessage first = history.sendTimer(DELAY_MS - 3);
+    TrackedMessage second = history.sendTimer(DELAY_MS - 2);
+    TrackedMessage third = history.sendTimer(DELAY_MS - 1);
+    TrackedMessage inSuccessor = history.sendTimer(DELAY_MS);
+    history.nowMs += DELAY_MS;
+    history.deliverToAll(first, second, first);
+    history.queue = 1;
+    history.deliverToAll(inSuccessor);
+    history.queue = 0;
+    if (!hasGap) {
+      history.deliverToAll(second);
+    }
+    history.deliverToAll(third);
+    assertThat(history.finishHistory()).isEqualTo(expected == null ? Set.of() : Set.of(expected));
+  }
+
   @Test
   void rejectsAnEventThatOvertakesOneInASealedQueue() {
     history.checker.expectSealedQueues();
