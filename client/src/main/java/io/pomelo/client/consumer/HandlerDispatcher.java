@@ -318,7 +318,9 @@ final class HandlerDispatcher {
       return;
     }
     fifo.prepareAttempt();
-    HandlerTask task = new HandlerTask(this, fifo, context.options().isEmbedded());
+    HandlerTask task =
+        new HandlerTask(
+            this, fifo, context.options().isEmbedded() || fifo.getQueue().isRetryQueue());
     fifo.setRunningTask(task);
     if (fifo.hasDroppedMessages()) {
       task.markAwaited();

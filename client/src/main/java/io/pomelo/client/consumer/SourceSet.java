@@ -41,6 +41,9 @@ final class SourceSet {
   /** The current layouts of the topics that have sealed queues, by topic id. */
   private final Map<Integer, TopicMetadata> sealedLayouts = new HashMap<>();
 
+  private final Map<String, TopicMetadata> layoutsByName = new HashMap<>();
+  private @Nullable TopicMetadata retryLayout;
+
   private final HandoverScheduler handovers;
   private final long startVersion;
   private final @Nullable StartedKeys startedKeys;
@@ -111,15 +114,34 @@ final class SourceSet {
 
   /**
    * Returns a FIFO of the same topic and key that is running in another queue. A sealed queue gains
-   * timers and commits after its successors have passed their {@link Handover}.
+   * timers and commits after its successors have passed their {@link Handover}, and the retry topic
+   * has copies of any topic's messages.
    */
   @Nullable KeyFifo findRunningFifoOfKey(KeyFifo fifo) {
-    if (sealedLayouts.isEmpty()
+    if ((sealedLayouts.isEmpty() && retryLayout == null)
         || context.options().ordering() != Ordering.BY_KEY
         || fifo.getKey() == KeyHash.NO_KEY) {
       return null;
     }
-    TopicMetadata topic = sealedLayouts.get(fifo.getQueue().getTopic().metadata().topicId());
+    OwnedQueue queue = fifo.getQueue();
+    KeyFifo running =
+        findRunningFifo(sealedLayouts.get(queue.getTopic().metadata().topicId()), fifo);
+    if (running != null) {
+      return running;
+    }
+    if (queue.isRetryQueue()) {
+      return findRunningFifo(layoutsByName.get(fifo.getFirstMessage().getTopic()), fifo);
+    }
+    KeyFifo copies = findRunningFifo(retryLayout, fifo);
+    // A task of a retry queue has one call.
+    return copies != null
+            && copies.getMessageCount() > 0
+            && copies.getFirstMessage().getTopic().equals(queue.getTopicName())
+        ? copies
+        : null;
+  }
+
+  private @Nullable KeyFifo findRunningFifo(@Nullable TopicMetadata topic, KeyFifo fifo) {
     if (topic == null) {
       return null;
     }
@@ -262,6 +284,10 @@ final class SourceSet {
   }
 
   private void distributeTopic(SubscribedTopic topic) {
+    layoutsByName.put(topic.metadata().name(), topic.metadata());
+    if (topic.isRetryTopic()) {
+      retryLayout = topic.metadata();
+    }
     if (topic.metadata().sealedRanges().isEmpty()) {
       sealedLayouts.remove(topic.metadata().topicId());
     } else {

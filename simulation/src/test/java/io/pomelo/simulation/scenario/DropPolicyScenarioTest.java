@@ -16,8 +16,11 @@ import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.simulation.cluster.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,11 +99,23 @@ class DropPolicyScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "core-redelivery-overlaps-key-in-drop-topic", message = "end of the calls")
   void redeliveredCopyOverlapsNoCallOfItsKey() {
     alterTopic(TopicSettings.NONE.withRetention(Duration.ofSeconds(1)));
 
-    assertThat(redeliverDuringCall()).as("end of the calls").startsWith("2");
+    assertThat(redeliverDuringCall()).as("end of the calls").containsExactly("2", "1");
+  }
+
+  @Test
+  void laterMessageWaitsForTheCallOfARedeliveredCopy() {
+    assertThat(listKeysThatOverlapACopy(1)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "core-redelivery-overlaps-key-in-drop-topic",
+      message = "overlapping calls")
+  void redeliveredCopyOverlapsNoCallOfAnotherMember() {
+    assertThat(listKeysThatOverlapACopy(2)).as("keys with overlapping calls").isEmpty();
   }
 
   @Test
@@ -165,6 +180,53 @@ class DropPolicyScenarioTest {
     split.sendBodies("2");
     scenario.awaitResult(split.runDuringCall(14_000, () -> startRedelivery(letterId)));
     return split.collectBodies();
+  }
+
+  /**
+   * For each of 16 keys, sends a message during the call of a copy, which the SQL filter requires.
+   */
+  private List<String> listKeysThatOverlapACopy(int memberCount) {
+    ScriptedTopic topic = new ScriptedTopic(scenario, "filtered", 1);
+    scenario.awaitResult(split.startHandler(split.newConsumer().topics("filtered")).closeAsync());
+    List<String> letterIds =
+        topic
+            .sendMessages(
+                ScriptedTopic.listBodies(0, 16).stream()
+                    .map(key -> topic.buildMessage("letter").key(key).build())
+                    .toList())
+            .stream()
+            .map(result -> split.addDeadLetter(result.getMessageId()))
+            .toList();
+    Set<String> runningKeys = new HashSet<>();
+    List<String> overlappingKeys = new ArrayList<>();
+    for (int member = 0; member < memberCount; member++) {
+      var _ =
+          split
+              .newConsumer()
+              .filteredTopic("filtered", "TAGS = 'new'")
+              .startAsync(
+                  message -> {
+                    if (!runningKeys.add(message.getKey())) {
+                      overlappingKeys.add(message.getKey());
+                    }
+                    if (message.getBodyAsString().equals("letter")) {
+                      var _ =
+                          topic.sender.producer.sendAsync(
+                              topic.buildMessage("later").key(message.getKey()).tag("new").build());
+                      scenario.runForMs(200);
+                    }
+                    runningKeys.remove(message.getKey());
+                    split.handledBodies.add(message.getBodyAsString());
+                  });
+    }
+    scenario.runForMs(2000);
+    for (String letterId : letterIds) {
+      var _ = startRedelivery(letterId);
+      // The members find the new retry topic within 10 s.
+      scenario.runForMs(split.handledBodies.isEmpty() ? 12_000 : 500);
+    }
+    assertThat(split.handledBodies).hasSize(2 * letterIds.size());
+    return overlappingKeys;
   }
 
   private void redeliverLetter(String letterId) {
