@@ -15,10 +15,16 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionResponse;
+import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.producer.ProduceResponse.Rejection;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.record.RecordContent;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProducerServiceTest {
   @AutoClose private final BrokerFixture fixture = new BrokerFixture();
@@ -37,6 +43,30 @@ class ProducerServiceTest {
     assertThat(executeBatch(first)).isEqualTo(firstResponse);
     assertThat(executeBatch(second)).isEqualTo(secondResponse);
     assertThat(fixture.readBodies("orders")).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 32768, NONE", "2, 32769, LIMIT_EXCEEDED", "3, 49152, NONE"})
+  void largerPropertiesOfCopiesNeedFormatVersion3(
+      int formatVersion, int propertiesBytes, ErrorCode expected) {
+    BrokerFixture broker = new BrokerFixture(BrokerFixture.DEFAULT_OPTIONS, 0, formatVersion);
+    int queueId = broker.createTopic("copies", 1).queueRanges().getFirst().firstQueueId();
+    TestProducer sender = broker.newProducer("");
+    RecordContent content =
+        new RecordContent(
+            "",
+            "",
+            Map.of("p", "v".repeat(propertiesBytes - 5)),
+            new byte[0],
+            Limits.MAX_COPY_PROPERTIES_BYTES);
+    assertThat(content.getPropertiesSize()).isEqualTo(propertiesBytes);
+    Encodable batch =
+        target -> {
+          new ProduceBatch(sender.getSessionId(), 0, 1, 0, 0, 1).encode(target);
+          content.writeRecord(target, queueId, 0, MessageRecord.NOT_DELAYED, 0);
+        };
+
+    assertThat(sender.executeBatch(batch).errorCode()).isEqualTo(expected);
   }
 
   @Test

@@ -255,7 +255,7 @@ public final class MessageRecord {
     return buffer.getUnsignedByte(index + TAG_LENGTH_OFFSET);
   }
 
-  static int getPropertiesLength(ByteBuf buffer, int index) {
+  public static int getPropertiesLength(ByteBuf buffer, int index) {
     return buffer.getInt(index + PROPERTIES_LENGTH_OFFSET);
   }
 
