@@ -22,3 +22,6 @@ starts at its first message; no test covers that.
 
 Unconfirmed, by reading: the first case remains if the sealed queue's leader runs version 0.2, or if over 524,288 messages that were held at the seal
 are released during the outage.
+
+Format version 2 keeps the bug until the upgrade is complete, because the fix needs new commands. In simulated runs with splits and killed nodes,
+6 of 8 starts with open transactions left a gap at version 2, and none of 8 at version 3. Without transactions, none of 16 did.
