@@ -9,6 +9,7 @@ package io.pomelo.client;
  * @param preparedAtMs when the broker stored it, in epoch milliseconds
  * @param checkCount the number of checks that the current leader has sent
  * @param waitingCount the messages that wait behind it; 0 in a check
+ * @param keyUnreadable whether {@code key} is empty because the record is damaged; false in a check
  */
 public record OpenTransaction(
     String transactionId,
@@ -18,4 +19,27 @@ public record OpenTransaction(
     int messageCount,
     long preparedAtMs,
     int checkCount,
-    int waitingCount) {}
+    int waitingCount,
+    boolean keyUnreadable) {
+  /** Describes a transaction whose key is known. */
+  public OpenTransaction(
+      String transactionId,
+      String producerGroup,
+      String topic,
+      String key,
+      int messageCount,
+      long preparedAtMs,
+      int checkCount,
+      int waitingCount) {
+    this(
+        transactionId,
+        producerGroup,
+        topic,
+        key,
+        messageCount,
+        preparedAtMs,
+        checkCount,
+        waitingCount,
+        /* keyUnreadable= */ false);
+  }
+}

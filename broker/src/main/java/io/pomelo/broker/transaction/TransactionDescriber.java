@@ -62,6 +62,7 @@ final class TransactionDescriber {
         new ArrayList<>();
     private final long[] positions = new long[MAX_BATCH_SIZE];
     private final int[] sizes = new int[MAX_BATCH_SIZE];
+    private final List<Long> unreadablePositions = new ArrayList<>();
     private int byteCount;
 
     int getSize() {
@@ -121,7 +122,7 @@ final class TransactionDescriber {
         List<TransactionDescription> descriptions,
         Consumer<TransactionList> callback) {
       if (count == 0) {
-        callback.accept(new TransactionList(descriptions));
+        callback.accept(new TransactionList(descriptions, unreadablePositions));
         return;
       }
       int end = start + count;
@@ -151,6 +152,7 @@ final class TransactionDescriber {
               LOGGER.warn("Cannot read the key of a transaction: {}", failure.getMessage());
               if (!omitsUnreadable) {
                 descriptions.add(descriptionsByKey.get(start).apply(""));
+                unreadablePositions.add(descriptions.getLast().position());
               }
               readRange(end, Math.min(1, getSize() - end), omitsUnreadable, descriptions, callback);
             }

@@ -135,6 +135,20 @@ class TransactionCheckerTest {
   }
 
   @Test
+  void listingMarksAnUnreadableKey() {
+    long position = prepareOrder("order-1");
+    fixture.storage.setDamaged(true);
+
+    TransactionList page =
+        fixture
+            .executeRequest(member, FrameType.LIST_TRANSACTIONS, new ListTransactionsRequest(-1))
+            .decodeBody(TransactionList::decode);
+
+    assertThat(page.transactions()).map(TransactionDescription::position).containsExactly(position);
+    assertThat(page.unreadablePositions()).containsExactly(position);
+  }
+
+  @Test
   void listingContinuesAfterItsCursorIsDecided() {
     List<Long> expected =
         IntStream.range(0, 600).mapToObj(i -> prepareOrder("order-" + i)).toList();

@@ -37,7 +37,7 @@ public final class TransactionCommand {
           open.messageCount(),
           open.checkCount(),
           open.topic(),
-          open.key(),
+          open.keyUnreadable() ? "(unreadable)" : open.key(),
           open.waitingCount());
     }
   }

@@ -73,7 +73,8 @@ public final class SuccessorWaits {
         open.messageCount(),
         open.preparedAtMs(),
         open.checkCount(),
-        open.waitingCount() + countsByTransactionId.getOrDefault(open.transactionId(), 0));
+        open.waitingCount() + countsByTransactionId.getOrDefault(open.transactionId(), 0),
+        open.keyUnreadable());
   }
 
   private CompletableFuture<Void> countTopic(TopicMetadata topic) {

@@ -117,7 +117,8 @@ public final class CheckResponder implements NodeListener {
         queuedChecks.add(
             new Check(
                 transactionId,
-                TransactionListing.toOpenTransaction(transactionId, description),
+                TransactionListing.toOpenTransaction(
+                    transactionId, description, /* keyUnreadable= */ false),
                 credits));
       }
     }

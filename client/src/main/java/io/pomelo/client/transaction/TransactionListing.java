@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the oldest open transactions from the broker groups, in parallel, on the event loop. */
 public final class TransactionListing {
+  private static final TransactionList EMPTY_PAGE = new TransactionList(List.of());
+
   private final ClusterClient cluster;
   private final Predicate<OpenTransaction> filter;
   private final int maxCount;
@@ -56,7 +58,7 @@ public final class TransactionListing {
   }
 
   static OpenTransaction toOpenTransaction(
-      MessageId transactionId, TransactionDescription description) {
+      MessageId transactionId, TransactionDescription description, boolean keyUnreadable) {
     return new OpenTransaction(
         transactionId.toString(),
         description.producerGroup(),
@@ -65,14 +67,15 @@ public final class TransactionListing {
         description.messageCount(),
         description.preparedAtMs(),
         description.checkCount(),
-        description.waitingCount());
+        description.waitingCount(),
+        keyUnreadable);
   }
 
   private void readGroups(ClusterMetadata metadata) {
     remainingGroupCount = metadata.getGroups().size();
     for (GroupMetadata group : metadata.getGroups()) {
       if (omittedGroupIds != null && omittedGroupIds.contains(group.groupId())) {
-        handlePage(group.groupId(), List.of(), 0);
+        handlePage(group.groupId(), EMPTY_PAGE, 0);
       } else {
         readPage(group.groupId(), 0, maxCount);
       }
@@ -82,7 +85,7 @@ public final class TransactionListing {
   private void handleGroupFailure(int groupId, RequestException failure) {
     if (omittedGroupIds != null && failure.getErrorCode() == ErrorCode.TIMEOUT) {
       omittedGroupIds.add(groupId);
-      handlePage(groupId, List.of(), 0);
+      handlePage(groupId, EMPTY_PAGE, 0);
     } else {
       reportFailure(failure);
     }
@@ -100,18 +103,21 @@ public final class TransactionListing {
             call,
             cluster.getRequestTimeout(),
             Callback.of(
-                page -> handlePage(groupId, page.transactions(), remainingCount),
+                page -> handlePage(groupId, page, remainingCount),
                 failure -> handleGroupFailure(groupId, failure)));
   }
 
-  private void handlePage(int groupId, List<TransactionDescription> page, int remainingCount) {
+  private void handlePage(int groupId, TransactionList response, int remainingCount) {
+    List<TransactionDescription> page = response.transactions();
     UUID clusterId = cluster.getMetadataCache().getMetadata().getClusterId();
     List<OpenTransaction> matches =
         page.stream()
             .map(
                 description ->
                     toOpenTransaction(
-                        new MessageId(clusterId, groupId, description.position()), description))
+                        new MessageId(clusterId, groupId, description.position()),
+                        description,
+                        response.unreadablePositions().contains(description.position())))
             .filter(filter)
             .toList();
     transactions.addAll(matches);
