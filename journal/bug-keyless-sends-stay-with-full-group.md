@@ -3,7 +3,8 @@
 - **Found by:** An independent model that tested producers. The [deduplication of retries](bug-retried-stock-send-stored-twice.md) caused it; no release has it.
 - **Symptom:** While one of two groups answered `DISK_FULL`, half of the gRPC sends and Remoting transactions without a key failed.
 - **Cause:** Such a send avoids a group after 4 s of failures. Its batch expires after 2.5 s, and the group then confirmed the session, which restarted that time.
-- **Fix:** Only a stored batch restarts it.
-- **Test:** `ProducerFailureTest#identifiedKeylessSendsAvoidAGroupThatOpensSessionsButRefusesBatches` in `client`.
+- **Fix:** Only a stored batch restarts it. With that alone, 3 and 22 of 150 Remoting transactions still failed, so a full group is now probed after 13 s instead of 1 s.
+- **Test:** `ProducerFailureTest#identifiedKeylessSendsAvoidAGroupThatOpensSessionsButRefusesBatches` and `#keylessSendsTryAFullGroupAgainOnlyAfterAnInterval` in `client`.
 - **Elsewhere:** `OVERLOADED` takes the same path. After each confirmed session, one send still tries the full group, as in 0.2.0.
+  By reading, the 4 s also restart when a Remoting producer group's last connection to a node closes, as it can at a timeout.
 - **Cost:** If a node sends nothing to a group between two outages, its retries leave that group at once in the second, and can be stored twice.

@@ -6,7 +6,7 @@
 - **`AbandonedSendTest`, cause inferred:** it failed after 4 s, which fits a client that closes its connection to a suspended node at another request's
   timeout. `MasterSelector` can name a follower as the master, and the test suspends the followers. It now waits until the route names the leaders.
   The client's log is lost, and the failure was not reproduced. That wait once timed out; by inference, because a producer never contacts a leader that its
-  route avoids. It now sends the leader a request.
+  route avoids. It now sends the leader a request. `MajorityLossTest` once killed the follower that its route named, and has the same wait.
 - **`RequestSequenceTest`, cause partly known:** three other small sends were refused by the same node in one second, each after 2.0 s. A running event
   loop refuses at 1.6 s, so the loop had stalled, while the test pool had at least 71 threads. Refusing is then correct, because a request does not state its timeout.
   The refusal wrongly named buffer space, and now does so only if the budget is exceeded. `SendScheduler` and its limit were already in 0.2.0.

@@ -173,6 +173,19 @@ class ProducerFailureTest {
   }
 
   @Test
+  void keylessSendsTryAFullGroupAgainOnlyAfterAnInterval() {
+    cluster.scripts.put(FrameType.PRODUCE, FakeCluster.refuseWith(ErrorCode.DISK_FULL));
+    cluster.awaitRefusal(sendInOwnBatch(KEY, "refused"), ErrorCode.DISK_FULL);
+    cluster.scripts.remove(FrameType.PRODUCE);
+
+    sendKeylessMessages();
+    assertThat(group.records).isEmpty();
+
+    sendKeylessMessages();
+    assertThat(group.records).isNotEmpty();
+  }
+
+  @Test
   void identifiedKeylessSendsAvoidAGroupThatOpensSessionsButRefusesBatches() {
     cluster.scripts.put(
         FrameType.READ_CLOCK, FakeCluster.refuseWith(ErrorCode.UNSUPPORTED_REQUEST));

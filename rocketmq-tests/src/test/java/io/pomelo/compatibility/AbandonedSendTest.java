@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.rocketmq.client.exception.MQBrokerException;
-import org.apache.rocketmq.client.impl.MQClientManager;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageQueue;
@@ -55,19 +54,6 @@ class AbandonedSendTest extends Scenario {
     var received = consumeOrderly();
     awaitBodies(received, List.of("last"));
     assertThat(getBodies(received)).doesNotContain("default timeout", "short timeout");
-  }
-
-  /** A route can name a follower, which answers no send while it is suspended. */
-  private static void awaitMaster(DefaultMQProducer producer, int groupId, int nodeId) {
-    var client = MQClientManager.getInstance().getOrCreateMQClientInstance(producer);
-    awaitAssertion(
-        () -> {
-          // A host returns to the leader only once the leader has received data from it.
-          client.getMQClientAPIImpl().getBrokerRuntimeInfo(TestCluster.getAddress(nodeId), 3000);
-          client.updateTopicRouteInfoFromNameServer(TestCluster.getClusterName());
-          assertThat(client.findBrokerAddressInPublish("group-" + groupId))
-              .isEqualTo(TestCluster.getAddress(nodeId));
-        });
   }
 
   private Message createKeyedMessage(String body) {

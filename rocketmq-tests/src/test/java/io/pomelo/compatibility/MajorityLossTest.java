@@ -39,6 +39,7 @@ class MajorityLossTest extends Scenario {
     DefaultMQPullConsumer consumer = startPullConsumer(group);
     consumer.pull(failingQueue, "*", 0, 1);
     int leaderId = cluster.awaitLeader(1);
+    awaitMaster(producer, 1, leaderId);
     List<Integer> followerIds =
         IntStream.range(3, 6).filter(nodeId -> nodeId != leaderId).boxed().toList();
 

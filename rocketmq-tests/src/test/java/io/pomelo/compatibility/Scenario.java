@@ -25,6 +25,7 @@ import org.apache.rocketmq.client.consumer.listener.ConsumeConcurrentlyStatus;
 import org.apache.rocketmq.client.consumer.listener.ConsumeOrderlyStatus;
 import org.apache.rocketmq.client.consumer.listener.MessageListenerConcurrently;
 import org.apache.rocketmq.client.consumer.listener.MessageListenerOrderly;
+import org.apache.rocketmq.client.impl.MQClientManager;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageAccessor;
@@ -240,6 +241,19 @@ public abstract class Scenario {
                 assertThat(
                         getBodies(messages).stream().distinct().map(sentBodies::indexOf).toList())
                     .isSorted());
+  }
+
+  /** A route can name a follower, which answers no send once a test has stopped it. */
+  protected static void awaitMaster(DefaultMQProducer producer, int groupId, int nodeId) {
+    var client = MQClientManager.getInstance().getOrCreateMQClientInstance(producer);
+    awaitAssertion(
+        () -> {
+          // A host returns to the leader only once the leader has received data from it.
+          client.getMQClientAPIImpl().getBrokerRuntimeInfo(TestCluster.getAddress(nodeId), 3000);
+          client.updateTopicRouteInfoFromNameServer(TestCluster.getClusterName());
+          assertThat(client.findBrokerAddressInPublish("group-" + groupId))
+              .isEqualTo(TestCluster.getAddress(nodeId));
+        });
   }
 
   protected static void awaitBodies(List<MessageExt> received, List<String> expected) {

@@ -8,6 +8,8 @@ import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.producer.LeaderTime;
@@ -70,6 +72,25 @@ class SendAttemptTest {
     fixture.advanceMs(6000);
 
     assertThat(List.of(rolledBackId, openId, prepareAttempt(6020))).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "grpc-transaction-delivered-twice", message = "TRANSACTION_CONFLICT")
+  void lateRetryRollsBackItsFirstTransactionOnlyIfNoOtherCallCanHaveItsId() {
+    long otherCallId = prepareAttempt(10);
+    fixture.advanceMs(6000);
+    long abandonedId = prepareAttempt(6010);
+    fixture.advanceMs(6000);
+    long retryId =
+        sendAttempt(
+                createMessage("half").withFlags(MessageRecord.FLAG_TRANSACTIONAL),
+                new SendAttempt(CALL_ID, 12_010, null, true))
+            .firstRecordPosition();
+
+    assertThat(List.of(otherCallId, abandonedId, retryId))
+        .map(fixture.newProducer("shop")::commit)
+        .containsExactly(ErrorCode.NONE, ErrorCode.TRANSACTION_CONFLICT, ErrorCode.NONE);
+    assertThat(fixture.readBodies("orders")).containsExactly("half", "half");
   }
 
   @Test

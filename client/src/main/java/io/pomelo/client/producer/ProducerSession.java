@@ -54,6 +54,9 @@ final class ProducerSession {
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(25);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
 
+  /** A full group passes a probe, after which a send waits there until its timeout. */
+  private static final int SKIPPED_PROBES_OF_FULL_GROUP = 12;
+
   /**
    * A session that has been idle for this long is confirmed before its next batch. If it has
    * expired and its connection is broken too, the outcome of that batch could not be established.
@@ -125,6 +128,7 @@ final class ProducerSession {
   /** Only a stored batch clears this, because a group that refuses batches still opens sessions. */
   private OptionalLong firstFailureNanos = OptionalLong.empty();
 
+  private int skippedProbesRemaining;
   private boolean closed;
 
   /** What the credential's quotas allow, as of the last refusal that stated it. */
@@ -405,6 +409,8 @@ final class ProducerSession {
   private void handleFailure(SequencedBatch entry, RequestException failure) {
     entry.transmitted = false;
     entry.possiblyStored |= failure.isOutcomeUnknown();
+    skippedProbesRemaining =
+        failure.getErrorCode() == ErrorCode.DISK_FULL ? SKIPPED_PROBES_OF_FULL_GROUP : 0;
     if (failure.getErrorCode() == ErrorCode.OVERLOADED) {
       BatchLimit.parseMessage(failure.getMessage())
           .ifPresent(
@@ -490,7 +496,9 @@ final class ProducerSession {
         || cluster.getMetadataCache().getMetadata().listGroupNodes(groupId).isEmpty()) {
       return false;
     }
-    if (!retryPending && requestsInFlight == 0 && window.isEmpty()) {
+    if (skippedProbesRemaining > 0) {
+      skippedProbesRemaining--;
+    } else if (!retryPending && requestsInFlight == 0 && window.isEmpty()) {
       epochConfirmed = false;
       openSession();
     }

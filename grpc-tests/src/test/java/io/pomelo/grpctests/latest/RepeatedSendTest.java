@@ -11,10 +11,13 @@ import apache.rocketmq.v2.Resource;
 import apache.rocketmq.v2.SendMessageRequest;
 import apache.rocketmq.v2.SendMessageResponse;
 import apache.rocketmq.v2.SystemProperties;
+import io.pomelo.client.MessageQuery;
+import io.pomelo.client.PomeloClient;
 import io.pomelo.grpctests.GrpcScenario;
 import io.pomelo.grpctests.StockClients;
 import java.util.UUID;
 import org.apache.rocketmq.client.apis.consumer.FilterExpression;
+import org.apache.rocketmq.client.java.message.MessageIdCodec;
 import org.apache.rocketmq.shaded.com.google.protobuf.ByteString;
 import org.apache.rocketmq.shaded.com.google.protobuf.Timestamp;
 import org.awaitility.Awaitility;
@@ -44,6 +47,28 @@ class RepeatedSendTest extends GrpcScenario {
 
     assertThat(sendUntilStored(1, request, "worker", "HTTP"))
         .isNotEqualTo(sendUntilStored(2, request, "worker", "HTTP"));
+  }
+
+  /** Another client id stores the retry separately, as another broker group would. */
+  @Test
+  void recallCancelsTheEarlierAttemptOfATimerWithoutAKey() throws Exception {
+    SendMessageRequest.Builder request = createTimerRequest("").toBuilder();
+    SystemProperties.Builder system = request.getMessagesBuilder(0).getSystemPropertiesBuilder();
+    system.setMessageId(MessageIdCodec.getInstance().nextMessageId().toString());
+    long bornAtSeconds = System.currentTimeMillis() / 1000;
+    system.getBornTimestampBuilder().setSeconds(bornAtSeconds);
+    sendUntilStored(1, request.build(), clients.group + "-first", "JAVA");
+    system.getBornTimestampBuilder().setSeconds(bornAtSeconds + 5);
+    String handle = sendUntilStored(2, request.build()).getEntries(0).getRecallHandle();
+
+    try (PomeloClient client =
+        PomeloClient.builder().servers(target.getCluster().getServers()).build()) {
+      var messages = client.newAdminClient().getMessages();
+      MessageQuery query = MessageQuery.ALL.withTopic(clients.topic);
+      assertThat(messages.findScheduledTimers(query).readPage(10)).hasSize(2);
+      clients.startProducer().recallMessage(clients.topic, handle);
+      assertThat(messages.findScheduledTimers(query).readPage(10)).isEmpty();
+    }
   }
 
   @Test

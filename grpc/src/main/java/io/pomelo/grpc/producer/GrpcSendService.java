@@ -31,6 +31,7 @@ import io.pomelo.rocketmq.message.StoreLocation;
 import io.pomelo.rocketmq.producer.Fingerprints;
 import io.pomelo.rocketmq.producer.RecallHandle;
 import io.pomelo.rocketmq.producer.SendAge;
+import io.pomelo.rocketmq.producer.TimerCopies;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -56,7 +57,11 @@ public final class GrpcSendService {
   private static final int TIMEOUT_MARGIN_DIVISOR = 6;
 
   private record ConvertedSend(
-      Message message, String messageId, boolean isTransactional, SendAttempt attempt) {}
+      Message message,
+      String messageId,
+      boolean isTransactional,
+      SendAttempt attempt,
+      @Nullable TimerCopies copies) {}
 
   private final Gateway gateway;
   private final BatchingProducer producer;
@@ -159,12 +164,21 @@ public final class GrpcSendService {
                 Long.toString(system.getOrphanedTransactionRecoveryDuration().getSeconds()));
       }
       long dueTimeMs = ProtobufTimes.toMillis(system.getDeliveryTimestamp());
+      SendAttempt attempt = describeAttempt(call, sent, message);
+      // Without a key, an earlier attempt may have reached another broker group.
+      boolean mayHaveCopies =
+          system.hasDeliveryTimestamp()
+              && system.getMessageGroup().isEmpty()
+              && attempt.callId() != null
+              && attempt.timing() != null
+              && MessageIdAge.isRetry(system.getMessageId(), attempt.bornAtMs());
       sends.add(
           new ConvertedSend(
               message.toBuilder(topic, dueTimeMs).build(),
               system.getMessageId(),
               isTransactional,
-              describeAttempt(call, sent, message)));
+              attempt,
+              mayHaveCopies ? TimerCopies.describeCopies(topic, message, dueTimeMs, 0) : null));
     }
     // A body exists in its message and in the producer's batch. The call has counted its wire form.
     call.reserveBytes(
@@ -192,7 +206,7 @@ public final class GrpcSendService {
                   (int) SendAge.MAX_AGE_MS,
                   Integer.MAX_VALUE));
     }
-    return new SendAttempt(computeCallId(call, sent, message), bornAtMs, timing);
+    return new SendAttempt(computeCallId(call, sent, message), bornAtMs, timing, true);
   }
 
   /**
@@ -234,7 +248,7 @@ public final class GrpcSendService {
                             BrokerDirectory.formatBrokerName(gateway.getGroupId()),
                             timerHandle,
                             send.messageId(),
-                            null)
+                            send.copies())
                         .formatText()));
     return entry.build();
   }

@@ -6,32 +6,46 @@ import io.pomelo.protocol.Wire;
 import java.util.List;
 
 /**
- * The body of CONFIRM_TIMER_SEND. The response is a boolean: whether a Remoting client may get, or
- * have got, an acknowledgement of a timer or half message with that unique key.
- *
- * @param ageMs the time from the key's generation to the born time of the asking attempt
- * @param attemptId distinguishes the asking attempt from the others that are pending
- * @param acknowledgedKeyHashes unless empty, the request only reports that these timers are about
- *     to be acknowledged, and the response is true
+ * The body of CONFIRM_TIMER_SEND, which concerns a Remoting client's timers and half messages. The
+ * response is a boolean: whether any of the attempts conflicts with another one of its unique key.
  */
-public record TimerSendQuery(
-    long uniqueKeyHash, long ageMs, long attemptId, List<Long> acknowledgedKeyHashes)
-    implements Encodable {
-  public static TimerSendQuery createReport(List<Long> acknowledgedKeyHashes) {
-    return new TimerSendQuery(0, 0, 0, acknowledgedKeyHashes);
+public record TimerSendQuery(Kind kind, List<Attempt> attempts) implements Encodable {
+  public enum Kind {
+    /** A conflict is another attempt that may get, or have got, an acknowledgement. */
+    QUERY,
+
+    /** Like QUERY, and it also forbids the acknowledgement of attempts that began no later. */
+    FENCE,
+
+    /** The attempts are about to be acknowledged. A conflict is a fence that forbids that. */
+    REPORT
+  }
+
+  /**
+   * One transmission of a message.
+   *
+   * @param ageMs the time from the key's generation to the attempt's born time
+   * @param attemptId distinguishes attempts with equal ages
+   */
+  public record Attempt(long uniqueKeyHash, long ageMs, long attemptId) implements Encodable {
+    private static Attempt decode(ByteBuf source) {
+      return new Attempt(source.readLong(), source.readLong(), source.readLong());
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      target.writeLong(uniqueKeyHash).writeLong(ageMs).writeLong(attemptId);
+    }
   }
 
   public static TimerSendQuery decode(ByteBuf source) {
     return new TimerSendQuery(
-        source.readLong(),
-        source.readLong(),
-        source.readLong(),
-        Wire.readList(source, ByteBuf::readLong));
+        Wire.readEnum(source, List.of(Kind.values())), Wire.readList(source, Attempt::decode));
   }
 
   @Override
+  @SuppressWarnings("EnumOrdinal") // Wire.readEnum reads the index.
   public void encode(ByteBuf target) {
-    target.writeLong(uniqueKeyHash).writeLong(ageMs).writeLong(attemptId);
-    Wire.writeList(target, acknowledgedKeyHashes, ByteBuf::writeLong);
+    Wire.writeList(target.writeByte(kind.ordinal()), attempts);
   }
 }

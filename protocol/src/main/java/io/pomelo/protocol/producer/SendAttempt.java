@@ -15,10 +15,17 @@ import org.jspecify.annotations.Nullable;
  *     exists
  * @param bornAtMs the message's born time, by the client's clock
  * @param timing null unless the message must not be stored behind its client's later ones
+ * @param hasGeneratedId whether the client library generates the message id for each call, so that
+ *     no application can give two calls one {@code callId}
  */
-public record SendAttempt(@Nullable UUID callId, long bornAtMs, @Nullable Timing timing)
+public record SendAttempt(
+    @Nullable UUID callId, long bornAtMs, @Nullable Timing timing, boolean hasGeneratedId)
     implements Encodable {
   public static final SendAttempt ANONYMOUS = new SendAttempt(null, 0, null);
+
+  public SendAttempt(@Nullable UUID callId, long bornAtMs, @Nullable Timing timing) {
+    this(callId, bornAtMs, timing, false);
+  }
 
   /**
    * The position of an attempt among those of its client.
@@ -86,7 +93,8 @@ public record SendAttempt(@Nullable UUID callId, long bornAtMs, @Nullable Timing
     return new SendAttempt(
         source.readBoolean() ? new UUID(source.readLong(), source.readLong()) : null,
         source.readLong(),
-        source.readBoolean() ? Timing.decode(source) : null);
+        source.readBoolean() ? Timing.decode(source) : null,
+        source.readBoolean());
   }
 
   @Override
@@ -99,5 +107,6 @@ public record SendAttempt(@Nullable UUID callId, long bornAtMs, @Nullable Timing
     if (timing != null) {
       timing.encode(target);
     }
+    target.writeBoolean(hasGeneratedId);
   }
 }

@@ -19,6 +19,7 @@ import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.producer.Fingerprints;
 import io.pomelo.rocketmq.producer.RecallHandle;
 import io.pomelo.rocketmq.remoting.ResponseCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
@@ -106,6 +107,52 @@ class RepeatedSendTest extends Scenario {
     sendAndRecallTimer(producer, SECOND_GROUP_NODE, createAttempt(timer, bornAtMs));
 
     assertThat(listScheduledTimers()).as("timers of the recalled call").isEmpty();
+  }
+
+  @Test
+  void timerThatALaterHandleRecallsIsNotAcknowledged() throws Exception {
+    awaitRetryRecognition(createTopic(1), 10);
+    Message timer = createMessage("timer", "TIMER_DELAY_SEC", 600);
+    long bornAtMs = beginCall(timer);
+    RemotingCommand delayedCall = createAttempt(timer, bornAtMs);
+    RemotingCommand later = sendAttempt(SECOND_GROUP_NODE, createAttempt(timer, bornAtMs + 10));
+    assertThat(RecallHandle.parse(later.getExtFields().get("recallHandle")).copies()).isNotNull();
+
+    try (RawClient client = openClient(FIRST_GROUP_NODE)) {
+      assertThat(client.invokeRequest(delayedCall).getCode()).isEqualTo(ResponseCode.SYSTEM_ERROR);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "remoting-recalled-forwarded-timer-delivered",
+      message = "(?s).*timers of the recalled call.*")
+  void recallCancelsAnEarlierAttemptOfAnObjectWithAnOldKey() throws Exception {
+    DefaultMQProducer producer = createTopic(1);
+    Message timer = createMessage("timer");
+    timer.setDeliverTimeMs(System.currentTimeMillis() + 600_000);
+    long bornAtMs = beginCall(timer) + 60_000;
+    storeUnacknowledgedTimer(timer, bornAtMs);
+    sendAndRecallTimer(producer, SECOND_GROUP_NODE, createAttempt(timer, bornAtMs + 10));
+
+    assertThat(listScheduledTimers()).as("timers of the recalled call").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MAX_OFFSET", "UNIQ_KEY"})
+  void forwardedAttemptIsNotStoredBehindItsSuccessor(String receivedProperty) throws Exception {
+    createTopic(1);
+    List<RemotingCommand> attempts = new ArrayList<>();
+    for (int delayMs : new int[] {0, 3010}) {
+      Message message = createMessage("forwarded", SHARDING_KEY, "order-1");
+      long bornAtMs = beginCall(message);
+      MessageAccessor.putProperty(message, receivedProperty, "1");
+      attempts.add(createAttempt(message, bornAtMs + delayMs));
+    }
+    sendAttempt(SECOND_GROUP_NODE, attempts.getLast());
+    sendAbandonedAttempt(FIRST_GROUP_NODE, attempts.getFirst());
+
+    assertThat(listMessages()).as("messages of the key").hasSize(1);
   }
 
   @Test

@@ -1,6 +1,8 @@
 package io.pomelo.rocketmq.producer;
 
 import io.pomelo.protocol.node.TimerSendQuery;
+import io.pomelo.protocol.node.TimerSendQuery.Attempt;
+import io.pomelo.protocol.node.TimerSendQuery.Kind;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -16,6 +18,8 @@ public final class AcknowledgedTimers {
   /** The oldest report is the first. */
   private final SequencedMap<Long, Long> reportTimesByKeyHash = new LinkedHashMap<>();
 
+  private final SequencedMap<Long, Attempt> fencesByKeyHash = new LinkedHashMap<>();
+
   /**
    * The report of a key that was generated until then may have been evicted or lost in a restart.
    */
@@ -26,17 +30,49 @@ public final class AcknowledgedTimers {
     incompleteThroughMs = startMs + SendScheduler.ATTEMPT_TIMEOUT_MS;
   }
 
-  /** Records a report, or returns whether the queried key may have been reported. */
+  /**
+   * Records a report or a fence, and returns whether an attempt of {@code query} has a conflict.
+   */
   public boolean handleQuery(TimerSendQuery query, long nowMs) {
-    for (Long keyHash : query.acknowledgedKeyHashes()) {
-      reportTimesByKeyHash.putLast(keyHash, nowMs);
-      if (reportTimesByKeyHash.size() > MAX_KEYS) {
-        long evictedMs = Objects.requireNonNull(reportTimesByKeyHash.pollFirstEntry()).getValue();
-        incompleteThroughMs = Math.max(incompleteThroughMs, evictedMs);
+    boolean hasConflict = false;
+    for (Attempt attempt : query.attempts()) {
+      if (query.kind() == Kind.REPORT) {
+        hasConflict |= !tryRecordReport(attempt, nowMs);
+      } else if (reportTimesByKeyHash.containsKey(attempt.uniqueKeyHash())
+          || nowMs - attempt.ageMs() <= incompleteThroughMs) {
+        hasConflict = true;
+      } else if (query.kind() == Kind.FENCE) {
+        hasConflict |= !tryRecordFence(attempt);
       }
     }
-    return !query.acknowledgedKeyHashes().isEmpty()
-        || reportTimesByKeyHash.containsKey(query.uniqueKeyHash())
-        || nowMs - query.ageMs() <= incompleteThroughMs;
+    return hasConflict;
+  }
+
+  private boolean tryRecordReport(Attempt attempt, long nowMs) {
+    if (isFenced(attempt)) {
+      return false;
+    }
+    reportTimesByKeyHash.putLast(attempt.uniqueKeyHash(), nowMs);
+    if (reportTimesByKeyHash.size() > MAX_KEYS) {
+      long evictedMs = Objects.requireNonNull(reportTimesByKeyHash.pollFirstEntry()).getValue();
+      incompleteThroughMs = Math.max(incompleteThroughMs, evictedMs);
+    }
+    return true;
+  }
+
+  private boolean tryRecordFence(Attempt attempt) {
+    if (isFenced(attempt)) {
+      return false;
+    }
+    fencesByKeyHash.putLast(attempt.uniqueKeyHash(), attempt);
+    if (fencesByKeyHash.size() > MAX_KEYS) {
+      fencesByKeyHash.pollFirstEntry();
+    }
+    return true;
+  }
+
+  private boolean isFenced(Attempt attempt) {
+    Attempt fence = fencesByKeyHash.get(attempt.uniqueKeyHash());
+    return fence != null && !fence.equals(attempt) && attempt.ageMs() <= fence.ageMs();
   }
 }

@@ -10,11 +10,15 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.TimerSendQuery;
+import io.pomelo.protocol.node.TimerSendQuery.Attempt;
+import io.pomelo.protocol.node.TimerSendQuery.Kind;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.message.MessageProperties;
 import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
+import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
+import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,12 +48,12 @@ final class RecentTimers {
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
-  private record Attempt(RemotingConnection connection, long attemptId) {}
+  private record PendingAttempt(RemotingConnection connection, long attemptId) {}
 
-  private record Report(List<Long> keyHashes, CompletableFuture<Void> completion) {}
+  private record Report(List<Attempt> attempts, CompletableFuture<Boolean> hasConflict) {}
 
   private final Gateway gateway;
-  private final Map<Long, Set<Attempt>> pendingAttemptsByKeyHash = new HashMap<>();
+  private final Map<Long, Set<PendingAttempt>> pendingAttemptsByKeyHash = new HashMap<>();
 
   /** The acknowledgements of one pass of the event loop share a report. */
   private final Map<Integer, Report> unsentReportsByGroupId = new HashMap<>();
@@ -70,7 +74,7 @@ final class RecentTimers {
     if (key == null) {
       return CompletableFuture.completedFuture(0L);
     }
-    TimerSendQuery query = createQuery(message, key);
+    Attempt query = createQuery(message, key);
     CompletableFuture<Boolean> startsCall =
         !key.mayBeRepeated() || key.ageMs() > UniqueKey.MAX_CALL_DURATION_MS
             ? CompletableFuture.completedFuture(true)
@@ -91,8 +95,7 @@ final class RecentTimers {
       RocketMqMessage message,
       CompletableFuture<StoredMessage> outcome,
       Supplier<CompletableFuture<StoredMessage>> storeSeparately) {
-    TimerSendQuery query =
-        createQuery(message, Objects.requireNonNull(UniqueKey.tryParse(message)));
+    Attempt query = createQuery(message, Objects.requireNonNull(UniqueKey.tryParse(message)));
     CompletableFuture<StoredMessage> result =
         outcome
             .thenCompose(
@@ -105,26 +108,26 @@ final class RecentTimers {
         .thenCompose(_ -> result);
   }
 
-  private TimerSendQuery createQuery(RocketMqMessage message, UniqueKey key) {
-    return new TimerSendQuery(
+  private Attempt createQuery(RocketMqMessage message, UniqueKey key) {
+    return new Attempt(
         Fingerprints.hashFields(message.getProperty(MessageProperties.UNIQUE_KEY)),
         key.ageMs(),
-        gateway.getRuntime().getRandom().nextLong(),
-        List.of());
+        gateway.getRuntime().getRandom().nextLong());
   }
 
   /** Keeps the attempt pending until its acknowledgement is reported, or it has failed. */
   private CompletableFuture<Void> trackAttempt(
-      RemotingConnection connection, TimerSendQuery query, CompletableFuture<Integer> outcome) {
+      RemotingConnection connection, Attempt query, CompletableFuture<Integer> outcome) {
     long keyHash = query.uniqueKeyHash();
-    Attempt attempt = new Attempt(connection, query.attemptId());
-    Set<Attempt> attempts = pendingAttemptsByKeyHash.computeIfAbsent(keyHash, _ -> new HashSet<>());
+    PendingAttempt attempt = new PendingAttempt(connection, query.attemptId());
+    Set<PendingAttempt> attempts =
+        pendingAttemptsByKeyHash.computeIfAbsent(keyHash, _ -> new HashSet<>());
     attempts.add(attempt);
     return outcome
         .thenCompose(
             groupId ->
                 connection.isOpen()
-                    ? reportAcknowledgement(groupId, keyHash)
+                    ? reportAcknowledgement(groupId, query)
                     : CompletableFuture.<Void>completedFuture(null))
         .whenComplete(
             (_, _) -> {
@@ -135,27 +138,51 @@ final class RecentTimers {
 
   /** Returns whether this node may still acknowledge another attempt than the asking one. */
   boolean hasPendingAttempt(TimerSendQuery query) {
+    return query.kind() != Kind.REPORT && query.attempts().stream().anyMatch(this::hasOtherAttempt);
+  }
+
+  private boolean hasOtherAttempt(Attempt query) {
     return pendingAttemptsByKeyHash.getOrDefault(query.uniqueKeyHash(), Set.of()).stream()
         .anyMatch(
             attempt -> attempt.attemptId() != query.attemptId() && attempt.connection().isOpen());
   }
 
-  private CompletableFuture<Void> reportAcknowledgement(int groupId, long keyHash) {
+  /** Fails if a later attempt has taken this one for abandoned. */
+  private CompletableFuture<Void> reportAcknowledgement(int groupId, Attempt attempt) {
     Report report =
         unsentReportsByGroupId.computeIfAbsent(
             groupId, _ -> new Report(new ArrayList<>(), new CompletableFuture<>()));
-    report.keyHashes().add(keyHash);
-    if (report.keyHashes().size() == 1) {
+    report.attempts().add(attempt);
+    if (report.attempts().size() == 1) {
       gateway.getRuntime().execute(() -> sendReport(groupId, report));
     }
-    return report.completion();
+    return report
+        .hasConflict()
+        .thenCompose(
+            hasConflict -> {
+              if (!hasConflict || report.attempts().size() == 1) {
+                return report.hasConflict();
+              }
+              // The conflict can be that of another attempt in the report.
+              Report separate = new Report(List.of(attempt), new CompletableFuture<>());
+              sendReport(groupId, separate);
+              return separate.hasConflict();
+            })
+        .thenAccept(
+            isFenced -> {
+              if (isFenced) {
+                throw new RemotingException(
+                    ResponseCode.SYSTEM_ERROR,
+                    "the message is stored, but a later send with its UNIQ_KEY counts as its retry, and can recall or roll back both");
+              }
+            });
   }
 
   private void sendReport(int groupId, Report report) {
-    unsentReportsByGroupId.remove(groupId);
-    Runnable completion = () -> report.completion().complete(null);
+    unsentReportsByGroupId.remove(groupId, report);
+    Runnable completion = () -> report.hasConflict().complete(false);
     gateway.getRuntime().schedule(REPORT_TIMEOUT, completion);
-    TimerSendQuery body = TimerSendQuery.createReport(report.keyHashes());
+    TimerSendQuery body = new TimerSendQuery(Kind.REPORT, report.attempts());
     if (groupId != gateway.getGroupId()) {
       // This copy answers queries if the group's nodes miss the report.
       var _ = callNode(gateway.getNodeId(), body);
@@ -165,25 +192,43 @@ final class RecentTimers {
     for (NodeMetadata node : nodes) {
       var _ =
           callNode(node.nodeId(), body)
-              .thenRun(
-                  () -> {
+              .thenAccept(
+                  hasConflict -> {
                     informedNodes.add(node);
-                    if (containsMajority(informedNodes, nodes)) {
-                      completion.run();
+                    if (hasConflict || containsMajority(informedNodes, nodes)) {
+                      report.hasConflict().complete(hasConflict);
                     }
                   });
     }
   }
 
   /**
-   * Returns false only if an acknowledgement is excluded. The future never fails.
+   * Returns false only if an acknowledgement is excluded, also for an attempt that has yet to reach
+   * its node. The fence follows the query, so that it fails no attempt that a node knows. The
+   * future never fails.
    *
    * @param mayHaveCopy selects the ids of the broker groups whose majorities must answer
    */
-  private CompletableFuture<Boolean> queryAllNodes(TimerSendQuery query, IntPredicate mayHaveCopy) {
+  private CompletableFuture<Boolean> queryAllNodes(Attempt attempt, IntPredicate mayHaveCopy) {
+    return callAllNodes(new TimerSendQuery(Kind.QUERY, List.of(attempt)), mayHaveCopy)
+        .thenCompose(
+            hasConflict ->
+                hasConflict
+                    ? CompletableFuture.completedFuture(true)
+                    : callAllNodes(new TimerSendQuery(Kind.FENCE, List.of(attempt)), mayHaveCopy));
+  }
+
+  private CompletableFuture<Boolean> callAllNodes(TimerSendQuery query, IntPredicate mayHaveCopy) {
     ClusterMetadata metadata = getMetadata();
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     Set<NodeMetadata> denyingNodes = new HashSet<>();
+    BooleanSupplier isExcluded =
+        () ->
+            metadata.getNodes().stream()
+                .filter(node -> mayHaveCopy.test(node.groupId()))
+                .allMatch(
+                    node ->
+                        containsMajority(denyingNodes, metadata.listGroupNodes(node.groupId())));
     List<CompletableFuture<Void>> answers = new ArrayList<>();
     for (NodeMetadata node : metadata.getNodes()) {
       answers.add(
@@ -194,16 +239,12 @@ final class RecentTimers {
                       result.complete(true);
                     } else {
                       denyingNodes.add(node);
+                      if (query.kind() == Kind.FENCE && isExcluded.getAsBoolean()) {
+                        result.complete(false);
+                      }
                     }
                   }));
     }
-    BooleanSupplier isExcluded =
-        () ->
-            metadata.getNodes().stream()
-                .filter(node -> mayHaveCopy.test(node.groupId()))
-                .allMatch(
-                    node ->
-                        containsMajority(denyingNodes, metadata.listGroupNodes(node.groupId())));
     gateway
         .getRuntime()
         .schedule(
@@ -223,7 +264,7 @@ final class RecentTimers {
     return groupNodes.stream().filter(nodes::contains).count() > groupNodes.size() / 2;
   }
 
-  /** A node of an earlier release cannot exclude an acknowledgement. */
+  /** A node of an earlier release cannot exclude an acknowledgement, and has no fences. */
   private CompletableFuture<Boolean> callNode(int nodeId, TimerSendQuery query) {
     return gateway
         .callNode(
@@ -234,7 +275,7 @@ final class RecentTimers {
             failure ->
                 RequestDispatcher.unwrapFailure(failure) instanceof PomeloException e
                         && e.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST
-                    ? CompletableFuture.completedFuture(true)
+                    ? CompletableFuture.completedFuture(query.kind() != Kind.REPORT)
                     : CompletableFuture.failedFuture(failure));
   }
 

@@ -35,17 +35,23 @@ final class SendAttempts {
 
   static SendAttempt describeAttempt(RemotingRequest request, SendRequest send) {
     RocketMqMessage message = send.messages().getFirst();
-    UniqueKey key = UniqueKey.tryParse(message);
-    if (key == null
-        || request.getHeader().isOneWay()
-        || message.getProperties().containsKey(RECEIVED_PROPERTY)) {
+    if (message.getEnvelope().bornAtMs() <= SendAge.NO_BORN_TIME
+        || request.getHeader().isOneWay()) {
       return SendAttempt.ANONYMOUS;
     }
 
     return new SendAttempt(
         hasCallId(message) ? Fingerprints.hashMessage(send.topic(), message) : null,
         message.getEnvelope().bornAtMs(),
-        describeTiming(request, key, describeOrderScope(send, message)));
+        describeTiming(request, findProcessId(message), describeOrderScope(send, message)));
+  }
+
+  /** Is empty if the key is not the sender's own. The host's processes share a clock anyway. */
+  private static String findProcessId(RocketMqMessage message) {
+    UniqueKey key = UniqueKey.tryParse(message);
+    return key == null || message.getProperties().containsKey(RECEIVED_PROPERTY)
+        ? ""
+        : key.processId();
   }
 
   /**
@@ -62,14 +68,14 @@ final class SendAttempts {
   }
 
   private static SendAttempt.Timing describeTiming(
-      RemotingRequest request, UniqueKey key, @Nullable String orderScope) {
+      RemotingRequest request, String processId, @Nullable String orderScope) {
     InetSocketAddress client = request.getConnection().getRemoteAddress();
     // Containers on different hosts can have the same process id.
     long clientId =
         Fingerprints.hashFields(
             request.getPrincipal().getName(),
             client.getHostString(),
-            key.processId(),
+            processId,
             request.getGroup());
     return new SendAttempt.Timing(
         clientId,

@@ -20,8 +20,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Describes the timers that earlier attempts of a Remoting send may have stored, in any broker
- * group. It is a part of the send's recall handle, and the recall cancels them too.
+ * Describes the timers that earlier attempts of a send may have stored, in any broker group. It is
+ * a part of the send's recall handle, and the recall cancels them too.
  *
  * @param fromMs the earliest due time
  * @param toMs the exclusive end of the due times
@@ -38,7 +38,7 @@ public record TimerCopies(
   private static final int MAX_COPIES = 8;
 
   /** Describes the copies of a timer whose first attempt preceded it by {@code ageMs}. */
-  static TimerCopies describeCopies(
+  public static TimerCopies describeCopies(
       String topic, RocketMqMessage message, long dueTimeMs, long ageMs) {
     // A delay counts from the arrival of each attempt.
     boolean isAbsolute = DueTimes.computeDueTimeMs(message.getProperties(), 0) == dueTimeMs;

@@ -3,6 +3,8 @@ package io.pomelo.rocketmq.producer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.protocol.node.TimerSendQuery;
+import io.pomelo.protocol.node.TimerSendQuery.Attempt;
+import io.pomelo.protocol.node.TimerSendQuery.Kind;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -18,15 +20,40 @@ class AcknowledgedTimersTest {
 
   @Test
   void evictedKeyMayBeAcknowledged() {
-    List<Long> keyHashes = LongStream.rangeClosed(0, AcknowledgedTimers.MAX_KEYS).boxed().toList();
-    timers.handleQuery(TimerSendQuery.createReport(keyHashes), 10_000);
+    List<Attempt> attempts =
+        LongStream.rangeClosed(0, AcknowledgedTimers.MAX_KEYS)
+            .mapToObj(keyHash -> new Attempt(keyHash, 0, 0))
+            .toList();
+    timers.handleQuery(new TimerSendQuery(Kind.REPORT, attempts), 10_000);
 
     assertThat(queryKey(0, 1100, 11_000)).isTrue();
     assertThat(queryKey(1, 900, 11_000)).isTrue();
     assertThat(queryKey(-1, 900, 11_000)).isFalse();
   }
 
+  @Test
+  void fenceForbidsOnlyTheReportsOfEarlierAttempts() {
+    assertThat(hasConflict(Kind.FENCE, 20)).isFalse();
+
+    assertThat(hasConflict(Kind.REPORT, 10)).isTrue();
+    assertThat(hasConflict(Kind.REPORT, 20)).isFalse();
+    assertThat(hasConflict(Kind.REPORT, 30)).isFalse();
+  }
+
+  @Test
+  void reportBetweenAQueryAndItsFencePrevails() {
+    assertThat(hasConflict(Kind.QUERY, 20)).isFalse();
+    assertThat(hasConflict(Kind.REPORT, 10)).isFalse();
+
+    assertThat(hasConflict(Kind.FENCE, 20)).isTrue();
+  }
+
+  private boolean hasConflict(Kind kind, long ageMs) {
+    return timers.handleQuery(new TimerSendQuery(kind, List.of(new Attempt(1, ageMs, 0))), 10_000);
+  }
+
   private boolean queryKey(long keyHash, long ageMs, long nowMs) {
-    return timers.handleQuery(new TimerSendQuery(keyHash, ageMs, 0, List.of()), nowMs);
+    return timers.handleQuery(
+        new TimerSendQuery(Kind.QUERY, List.of(new Attempt(keyHash, ageMs, 0))), nowMs);
   }
 }

@@ -1,0 +1,9 @@
+# One gRPC transaction was delivered twice after a 4 s outage
+
+- **Found by:** An independent model that tested producers. After a pause of both followers, 6 of 758 committed transactions arrived twice.
+- **Cause:** A retry after 3.5 s opens its own transaction, because a check could roll back the first. A later check then committed the first too.
+- **Fix:** Storing that retry rolls back the first transaction, which its client has abandoned. Only gRPC clients generate an id for each call, so this excludes Remoting.
+- **Rejected:** Sharing the transaction at any age would let a check that is already under way roll back a committed order.
+- **Test:** `SendAttemptTest#lateRetryRollsBackItsFirstTransactionOnlyIfNoOtherCallCanHaveItsId`.
+- **Cost:** One byte of log for each attempt.
+- **Remaining, by reading:** A retry without a key that reaches another group, clients that repeat the born time, and [Node.js](bug-grpc-distinct-sends-deduplicated.md).

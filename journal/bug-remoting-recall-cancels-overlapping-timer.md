@@ -1,0 +1,11 @@
+# A recall cancelled the acknowledged timer of an overlapping call
+
+- **Found by:** An independent model that tested producers. [The recall of a retry's timers](bug-history-recalled-timer-delivered.md) caused it; no release has it.
+- **Symptom:** One `Message` object was sent twice, and the first call's node was paused for 0.65 s. Recalling the second timer cancelled both, in 8 of 8 pairs.
+- **Cause:** Majorities denied an acknowledgement, so the second call counted as a retry. Nothing kept the first from being acknowledged afterward.
+- **Fix:** After such a denial, the node fences earlier attempts at those majorities. The report of a fenced attempt fails its send with code 1.
+- **Rejected:** Fencing with the query itself would fail overlapping calls that one node knows as pending. Comparing store times depends on the nodes' clocks.
+- **Tests:** `RepeatedSendTest#timerThatALaterHandleRecallsIsNotAcknowledged` in `rocketmq-tests`, and `AcknowledgedTimersTest`.
+- **Elsewhere:** Half messages that share a transaction use the same query, and are fenced too.
+- **Cost:** One more round trip for a retry. The overtaken call fails although it is stored, and a synchronous client repeats it.
+- **Remaining, by reading:** A node still acknowledges if its report gets no majority within 0.2 s, and a fence ends with its node's restart or after 32,768 others.
