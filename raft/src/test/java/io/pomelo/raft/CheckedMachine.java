@@ -40,6 +40,7 @@ final class CheckedMachine implements StateMachine {
   private int checkpointNumber;
   private boolean isLeader;
   private boolean isClosed;
+  private boolean isNearDiskBudget;
   private List<String> emptyFileNames = List.of();
 
   /** {@code history} is shared by all replicas, and survives their restarts. */
@@ -69,6 +70,15 @@ final class CheckedMachine implements StateMachine {
       environment.fileSystem().open(fileDirectory.resolve(name), OpenMode.WRITE).close();
     }
     emptyFileNames = names;
+  }
+
+  void setNearDiskBudget(boolean isNearDiskBudget) {
+    this.isNearDiskBudget = isNearDiskBudget;
+  }
+
+  @Override
+  public boolean isNearDiskBudget() {
+    return isNearDiskBudget;
   }
 
   int getAppliedCount() {
