@@ -3,7 +3,6 @@ package io.pomelo.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.raft.message.AppendResponse;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,9 +10,6 @@ import org.junit.jupiter.api.Test;
 /** A follower that is near its disk budget pauses replication. */
 class ReplicationPauseTest extends ThreeNodeTestBase {
   @Test
-  @ExpectedFailure(
-      bug = "raft-paused-follower-stalls-commits",
-      message = "the command is committed")
   void followerThatCommitsDependOnDelaysEachByLessThanASecond() {
     otherFollower.kill();
 

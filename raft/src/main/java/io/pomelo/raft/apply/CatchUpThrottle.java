@@ -10,12 +10,13 @@ import io.pomelo.storage.log.CommitLog;
  * use, so the log can arrive faster than this node's checkpoints and compaction release it.
  */
 public final class CatchUpThrottle {
-  /** Bounds the delay if nothing can be released, or if commits come to depend on this follower. */
+  /** Bounds the delay if nothing can be released. */
   private static final long MAX_PAUSE_MS = 3000;
 
-  // A longer pause lasts while the group commits without this follower, and it is releasing space.
-  // These are the longest gaps in either.
+  /** Bounds the delay of commits, and so of timers, that depend on this follower. */
   private static final long MAX_COMMIT_GAP_MS = 500;
+
+  /** A pause outlasts {@link #MAX_PAUSE_MS} while the node releases space without a longer gap. */
   private static final long MAX_RELEASE_GAP_MS = 100;
 
   private final ReplicaContext context;
@@ -47,6 +48,7 @@ public final class CatchUpThrottle {
       isPaused = true;
       pausePosition = durablePosition;
       pauseDeadlineMs = context.getTimeMs() + MAX_PAUSE_MS;
+      groupCommitTimeMs = context.getTimeMs();
     }
     // After a truncation, the old position can be inside an entry of the new leader.
     pausePosition = Math.min(pausePosition, durablePosition);
@@ -64,8 +66,7 @@ public final class CatchUpThrottle {
     if (checkpointer.isReleasingSpace()) {
       releaseTimeMs = nowMs;
     }
-    return nowMs < pauseDeadlineMs
-        || (nowMs - groupCommitTimeMs < MAX_COMMIT_GAP_MS
-            && nowMs - releaseTimeMs < MAX_RELEASE_GAP_MS);
+    return nowMs - groupCommitTimeMs < MAX_COMMIT_GAP_MS
+        && (nowMs < pauseDeadlineMs || nowMs - releaseTimeMs < MAX_RELEASE_GAP_MS);
   }
 }
