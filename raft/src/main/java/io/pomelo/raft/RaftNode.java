@@ -60,6 +60,8 @@ final class RaftNode implements RoleTransitions {
   /** The latest time at which the node knew a leader. */
   private long leaderKnownTimeMs;
 
+  private boolean wasDiskStalled;
+
   RaftNode(
       ReplicaContext context,
       CommitLog log,
@@ -195,6 +197,19 @@ final class RaftNode implements RoleTransitions {
     voteHandler.poll();
     role.poll();
     log.poll();
+    logDiskStall();
+  }
+
+  /** If all disks stall, no role changes, so nothing else explains the delay afterward. */
+  private void logDiskStall() {
+    boolean isStalled = health.isDiskStalled() && !log.isDiskFull();
+    if (isStalled && !wasDiskStalled) {
+      LOGGER.warn(
+          "{} has a stalled disk: no log write has completed for {} ms",
+          context.name(),
+          RaftTimeouts.DISK_STALL_MS);
+    }
+    wasDiskStalled = isStalled;
   }
 
   @Override

@@ -31,6 +31,29 @@ class SlowDiskScenarioTest {
   }
 
   @Test
+  void stallOfAllDisksIsLoggedAndTimersArriveAtItsEnd() {
+    RecordingConsumer consumer = topic.startConsumer();
+    List<String> timers = listBodies(0, 200);
+    topic.sendTimers(timers, scenario.kernel.getWallTimeMs() + 1000, 5000);
+    List<Runnable> releases =
+        scenario.cluster.getMachines().stream()
+            .map(machine -> machine.getDisk().stallTasks())
+            .toList();
+    try (var _ = scenario.beginMajorityOutage()) {
+      scenario.runForMs(8000);
+    }
+    assertThat(scenario.listLogLines("has a stalled disk"))
+        .filteredOn(line -> line.contains("Replica broker"))
+        .hasSize(3);
+
+    releases.forEach(Runnable::run);
+    scenario.runForMs(2000);
+
+    assertThat(consumer.getBodies()).containsExactlyInAnyOrderElementsOf(timers);
+    scenario.checkPromises();
+  }
+
+  @Test
   void sendsThatTheLeaderNeverSyncedSurvivePowerLossOfAllNodes() {
     topic.sendBodies(listBodies(0, 1));
     Runnable releaseDisk = leader.getDisk().stallTasks();
