@@ -17,7 +17,6 @@ class ConsumerFailoverScenarioTest {
   private final RecordingConsumer survivor = topic.startConsumer();
 
   @Test
-  @ExpectedFailure(bug = "broker-election-restarts-silent-lease", message = "timer lateness")
   void electionDoesNotRestartTheLeaseOfASilentMember() {
     assertTimersOnTime(3000, Machine::killProcess);
   }

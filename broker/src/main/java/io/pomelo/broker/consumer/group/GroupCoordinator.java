@@ -31,6 +31,7 @@ import io.pomelo.protocol.security.Principal;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongHashSet;
@@ -44,9 +45,7 @@ public final class GroupCoordinator {
 
   // The command bodies are an i64 membership id and a HeartbeatRequest.
 
-  /** A new leader suspends the members that have not reached it after this long. */
-  private static final long CONTACT_TIMEOUT_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(2L * HeartbeatRequest.INTERVAL_MS);
+  private static final long SILENCE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final Clock clock;
 
@@ -67,8 +66,7 @@ public final class GroupCoordinator {
   /** Members whose suspension this leader has proposed and not yet applied. */
   private final LongHashSet suspendingMembershipIds = new LongHashSet();
 
-  private long contactDeadlineNanos;
-  private boolean isAwaitingContact;
+  private long nextSilenceCheckNanos;
 
   /** Until this time, a member that a restore has removed may still hold its lease. */
   private long joinDelayEndNanos;
@@ -126,9 +124,9 @@ public final class GroupCoordinator {
     if (log.isLeader()) {
       leases.expireLeases(this::proposeExpiry);
       grantSuspensions.expireLeases();
-      if (isAwaitingContact && clock.getMonotonicNanos() - contactDeadlineNanos >= 0) {
-        isAwaitingContact = false;
-        leases.listMembershipIds(null).forEach(this::proposeSuspension);
+      if (clock.getMonotonicNanos() - nextSilenceCheckNanos >= 0) {
+        nextSilenceCheckNanos = clock.getMonotonicNanos() + SILENCE_CHECK_INTERVAL_NANOS;
+        leases.listSilentMembershipIds().forEach(this::proposeSuspension);
       }
     }
   }
@@ -141,8 +139,7 @@ public final class GroupCoordinator {
 
   public void onLeadershipGained() {
     leases.inheritLeases(state.getMembers());
-    contactDeadlineNanos = clock.getMonotonicNanos() + CONTACT_TIMEOUT_NANOS;
-    isAwaitingContact = true;
+    nextSilenceCheckNanos = clock.getMonotonicNanos();
   }
 
   public void onLeadershipLost() {
@@ -155,7 +152,14 @@ public final class GroupCoordinator {
   private void proposeSuspension(long membershipId) {
     if (!isSuspended(membershipId)) {
       suspendingMembershipIds.add(membershipId);
-      proposer.proposeCommand(CommandType.SUSPEND_MEMBER, target -> target.writeLong(membershipId));
+      proposer.proposeCommand(
+          CommandType.SUSPEND_MEMBER,
+          target -> {
+            target.writeLong(membershipId);
+            if (log.getFormatVersion() >= FormatVersion.V3) {
+              target.writeLong(leases.getRemainingNanos(membershipId));
+            }
+          });
     }
   }
 
@@ -242,6 +246,12 @@ public final class GroupCoordinator {
       return;
     }
     if (isSuspended(heartbeat.membershipId())) {
+      if (!expiredMembershipIds.contains(heartbeat.membershipId())) {
+        // A slow commit must not expire the member. The client's lease is not extended yet.
+        leases.startLease(
+            Objects.requireNonNull(state.findMember(heartbeat.membershipId())),
+            request.connection());
+      }
       proposer.proposeRequest(request, CommandType.RESUME_MEMBER, heartbeat);
       return;
     }
@@ -303,7 +313,7 @@ public final class GroupCoordinator {
       return true;
     }
     Member member = state.joinGroup(join, dispatcher.getCommandPosition());
-    leases.setSuspended(member, false);
+    leases.resumeMember(member);
     if (command.request() != null) {
       renewLease(command.request(), member.getMembershipId(), 0);
     }
@@ -313,24 +323,24 @@ public final class GroupCoordinator {
   private boolean applySuspension(Command command) {
     long membershipId = command.body().readLong();
     suspendingMembershipIds.remove(membershipId);
-    setSuspended(membershipId, true);
+    Member member = state.findMember(membershipId);
+    if (member != null) {
+      leases.suspendMember(
+          member, command.body().isReadable() ? command.body().readLong() : Long.MAX_VALUE);
+    }
     return true;
   }
 
   private boolean applyResumption(Command command) {
     HeartbeatRequest heartbeat = HeartbeatRequest.decode(command.body());
-    setSuspended(heartbeat.membershipId(), false);
+    Member member = state.findMember(heartbeat.membershipId());
+    if (member != null) {
+      leases.resumeMember(member);
+    }
     if (command.request() != null) {
       renewLease(command.request(), heartbeat.membershipId(), heartbeat.knownVersion());
     }
     return true;
-  }
-
-  private void setSuspended(long membershipId, boolean isSuspended) {
-    Member member = state.findMember(membershipId);
-    if (member != null) {
-      leases.setSuspended(member, isSuspended);
-    }
   }
 
   private boolean applyCommit(Command command) {

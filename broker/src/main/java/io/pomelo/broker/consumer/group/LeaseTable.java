@@ -3,10 +3,12 @@ package io.pomelo.broker.consumer.group;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.AssignmentChanged;
+import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * which ends after any lease that an earlier leader could have confirmed.
  *
  * <p>The exception is a suspended member, whose lease no leader renews until a later command
- * resumes it. Its last renewal precedes the time at which any replica applied the suspension, so a
- * new leader counts from that time, and elections do not prolong the lease of a crashed consumer.
+ * resumes it. The suspension states how much of the lease was left at its proposal, which precedes
+ * the time at which any replica applies it. A new leader counts from that time, so elections do not
+ * prolong the lease of a crashed consumer.
  */
 final class LeaseTable implements AssignmentListener {
   /** Covers a heartbeat interval and a 2 s failover, with time left for a second election. */
@@ -44,6 +47,9 @@ final class LeaseTable implements AssignmentListener {
       TimeUnit.MILLISECONDS.toNanos(NODE_LEASE_MS + EXPIRY_MARGIN_MS);
   private static final long PAUSE_THRESHOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long SILENCE_THRESHOLD_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(2L * HeartbeatRequest.INTERVAL_MS);
+
   private record Lease(long deadlineNanos, @Nullable ClientConnection connection) {}
 
   private record Suspension(Member member, long deadlineNanos) {}
@@ -59,7 +65,7 @@ final class LeaseTable implements AssignmentListener {
 
   private final LinkedHashMap<Long, Lease> nodeLeases = new LinkedHashMap<>();
 
-  /** The lease deadlines of the members whose suspension this replica has applied, in order. */
+  /** The lease deadlines of the members whose suspension this replica has applied. */
   private final Map<Long, Suspension> suspensions = new LinkedHashMap<>();
 
   private long lastCheckNanos;
@@ -87,10 +93,14 @@ final class LeaseTable implements AssignmentListener {
   /** Starts the leases of a new leader. */
   void inheritLeases(Collection<Member> members) {
     lastCheckNanos = clock.getMonotonicNanos();
-    suspensions.forEach(
-        (membershipId, suspension) ->
-            selectLeases(suspension.member())
-                .put(membershipId, new Lease(suspension.deadlineNanos(), null)));
+    suspensions.values().stream()
+        .sorted(Comparator.comparingLong(suspension -> suspension.deadlineNanos() - lastCheckNanos))
+        .forEach(
+            suspension ->
+                selectLeases(suspension.member())
+                    .put(
+                        suspension.member().getMembershipId(),
+                        new Lease(suspension.deadlineNanos(), null)));
     for (Member member : members) {
       if (!suspensions.containsKey(member.getMembershipId())) {
         startLease(member, null);
@@ -98,22 +108,44 @@ final class LeaseTable implements AssignmentListener {
     }
   }
 
-  /** Applies a suspension or a resumption, on every replica. */
-  void setSuspended(Member member, boolean isSuspended) {
-    member.setSuspended(isSuspended);
-    if (isSuspended) {
-      suspensions.putIfAbsent(
-          member.getMembershipId(), new Suspension(member, computeDeadlineNanos(member)));
-    } else {
-      suspensions.remove(member.getMembershipId());
-    }
+  /** Applies a suspension, on every replica. At most a full lease remains. */
+  void suspendMember(Member member, long remainingNanos) {
+    member.setSuspended(true);
+    long deadlineNanos =
+        clock.getMonotonicNanos() + Math.min(remainingNanos, getExpiryNanos(member));
+    suspensions.putIfAbsent(member.getMembershipId(), new Suspension(member, deadlineNanos));
   }
 
-  /**
-   * Lists the leases that were last renewed on {@code connection}; with null, those not yet
-   * renewed.
-   */
-  List<Long> listMembershipIds(@Nullable ClientConnection connection) {
+  /** Applies a resumption, on every replica. */
+  void resumeMember(Member member) {
+    member.setSuspended(false);
+    suspensions.remove(member.getMembershipId());
+  }
+
+  /** Returns the time until an existing lease expires; it is negative if that is overdue. */
+  long getRemainingNanos(long membershipId) {
+    return Objects.requireNonNull(findLease(membershipId)).deadlineNanos()
+        - clock.getMonotonicNanos();
+  }
+
+  /** Lists the leases that began at least two heartbeat intervals ago. */
+  List<Long> listSilentMembershipIds() {
+    return Stream.concat(
+            streamSilentIds(clientLeases, EXPIRY_NANOS),
+            streamSilentIds(nodeLeases, NODE_EXPIRY_NANOS))
+        .toList();
+  }
+
+  private Stream<Long> streamSilentIds(
+      SequencedMap<Long, Lease> leasesByMembershipId, long expiryNanos) {
+    long maxDeadlineNanos = clock.getMonotonicNanos() - SILENCE_THRESHOLD_NANOS + expiryNanos;
+    return leasesByMembershipId.entrySet().stream()
+        .takeWhile(entry -> maxDeadlineNanos - entry.getValue().deadlineNanos() >= 0)
+        .map(Map.Entry::getKey);
+  }
+
+  /** Lists the leases that were last renewed on {@code connection}. */
+  List<Long> listMembershipIds(ClientConnection connection) {
     return Stream.concat(clientLeases.entrySet().stream(), nodeLeases.entrySet().stream())
         .filter(entry -> Objects.equals(entry.getValue().connection(), connection))
         .map(Map.Entry::getKey)
@@ -172,8 +204,12 @@ final class LeaseTable implements AssignmentListener {
   }
 
   private @Nullable ClientConnection findConnection(long membershipId) {
-    Lease lease = clientLeases.getOrDefault(membershipId, nodeLeases.get(membershipId));
+    Lease lease = findLease(membershipId);
     return lease == null ? null : lease.connection();
+  }
+
+  private @Nullable Lease findLease(long membershipId) {
+    return clientLeases.getOrDefault(membershipId, nodeLeases.get(membershipId));
   }
 
   /** A leader of format version 1 may have confirmed a full lease to any member. */
@@ -186,6 +222,10 @@ final class LeaseTable implements AssignmentListener {
   }
 
   private long computeDeadlineNanos(Member member) {
-    return clock.getMonotonicNanos() + (hasNodeLease(member) ? NODE_EXPIRY_NANOS : EXPIRY_NANOS);
+    return clock.getMonotonicNanos() + getExpiryNanos(member);
+  }
+
+  private long getExpiryNanos(Member member) {
+    return hasNodeLease(member) ? NODE_EXPIRY_NANOS : EXPIRY_NANOS;
   }
 }

@@ -56,7 +56,7 @@ class LeaseTest {
 
   @Test
   void newLeaderWaitsAFullLease() {
-    advanceWithHeartbeats(fixture, LeaseTable.LEASE_MS, standby);
+    advanceWithHeartbeats(fixture, LeaseTable.LEASE_MS, owner, standby);
     fixture.setLeader(false);
     fixture.advanceMs(500);
     assertRefused(ErrorCode.NOT_LEADER, standby::sendHeartbeat);
@@ -86,8 +86,37 @@ class LeaseTest {
     advanceWithHeartbeats(fixture, 3000, standby);
     changeLeader();
 
-    // The first leader suspended the member after 1,000 ms.
-    assertQueueMovesAfter(EXPIRY_MS - 2000);
+    assertQueueMovesAfter(EXPIRY_MS - 3000);
+  }
+
+  @Test
+  void newLeaderWaitsForTheRestOfASilentMembersLease() {
+    advanceWithHeartbeats(fixture, 3000, standby);
+    changeLeader();
+
+    assertQueueMovesAfter(EXPIRY_MS - 3000);
+  }
+
+  @Test
+  void inheritedLeasesExpireInTheOrderOfTheirDeadlines() {
+    advanceWithHeartbeats(fixture, 500, standby);
+    fixture.closeConnection(TestMember.joinGroup(fixture, "shipping", 3, orders).connection);
+    advanceWithHeartbeats(fixture, 2500, standby);
+    changeLeader();
+
+    assertQueueMovesAfter(EXPIRY_MS - 3000);
+  }
+
+  @Test
+  void memberDoesNotExpireWhileItsResumptionIsCommitted() {
+    advanceWithHeartbeats(fixture, EXPIRY_MS - 1, standby);
+    fixture.sendRequest(
+        owner.connection, FrameType.HEARTBEAT, new HeartbeatRequest(owner.getMembershipId(), 0));
+    fixture.clock.advanceMs(1);
+    fixture.getBroker().poll();
+    fixture.runUntilIdle();
+
+    assertQueueMovesAfter(EXPIRY_MS);
   }
 
   @Test
@@ -157,10 +186,15 @@ class LeaseTest {
 
   @Test
   void truncatedRemovalLeavesTheMembershipIntact() {
-    advanceWithHeartbeats(fixture, EXPIRY_MS - 1, standby);
-    fixture.clock.advanceMs(1);
-    fixture.getBroker().poll();
-    assertThat(fixture.log.getUnappliedBytes()).isPositive();
+    // Nothing is applied, because a committed suspension would end the lease at the next leader
+    // too.
+    long suspensionBytes = 0;
+    for (int elapsedMs = 0; elapsedMs < EXPIRY_MS; elapsedMs += 100) {
+      suspensionBytes = fixture.log.getUnappliedBytes();
+      fixture.clock.advanceMs(100);
+      fixture.getBroker().poll();
+    }
+    assertThat(fixture.log.getUnappliedBytes()).isGreaterThan(suspensionBytes);
 
     fixture.setLeader(false);
     fixture.log.truncateUnapplied();
