@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.pomelo.client.Consumer;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.inspection.BlockingMessage;
@@ -52,6 +53,30 @@ class HungHandlerTest {
     assertThat(brokers.isGranted(0)).isFalse();
     assertThat(brokers.getProgress(0))
         .isEqualTo(new QueueProgress(3, List.of(new OffsetRange(4, 5))));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "client-slow-call-idles-moving-queue", message = "handled within 5 s")
+  void revokedQueueServesOtherKeysAfterSlowCallsHaveReturned() {
+    runDuringHungCall(
+        () -> {
+          brokers.revokeQueue(0);
+          fixture.advanceMs(1000);
+          runOverlappingCalls(4, 8000);
+
+          assertOtherKeyIsServedOrReleased();
+        });
+  }
+
+  @Test
+  @ExpectedFailure(bug = "client-slow-call-idles-moving-queue", message = "handled within 5 s")
+  void closeByAHandlerDoesNotIdleTheQueueOfAHungCall() {
+    runDuringHungCall(
+        () -> {
+          consumer.close();
+
+          assertOtherKeyIsServedOrReleased();
+        });
   }
 
   @Test
@@ -193,6 +218,24 @@ class HungHandlerTest {
     assertThat(consumer.getTermination()).isCompleted();
     assertThat(brokers.hasMember()).isFalse();
     assertThat(brokers.getProgress(0).watermark()).isEqualTo(2);
+  }
+
+  private void runOverlappingCalls(int callCount, int durationMs) {
+    if (callCount == 0) {
+      fixture.advanceMs(durationMs);
+    } else {
+      hungCallBodies.add(() -> runOverlappingCalls(callCount - 1, durationMs));
+      brokers.appendMessage(0, "slow-" + callCount, "", "a-hung");
+      fixture.advanceMs(200);
+    }
+  }
+
+  private void assertOtherKeyIsServedOrReleased() {
+    fixture.appendMessages("b1");
+    fixture.advanceMs(5000);
+    if (brokers.isGranted(0)) {
+      assertThat(fixture.listHandledBodies()).as("handled within 5 s").contains("b1");
+    }
   }
 
   /** The call shares its task with an earlier one. The pool would swallow an assertion error. */

@@ -14,6 +14,7 @@ import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
@@ -206,6 +207,23 @@ class PartialSubscriptionScenarioTest {
     scenario.runForMs(10_000);
 
     assertThat(handledBodies).isEqualTo(listBodies(5, 10));
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "broker-outage-stalls-shared-topics",
+      message = "handled during the outage")
+  void firstStartAtTheLatestDeliversDuringAnOutage() {
+    String key = topic.listKeys().get(1);
+    var _ = stopNodes(2, 3);
+    topic.sendBodies(key, listBodies(0, 5));
+    scenario.runForMs(3000);
+
+    startConsumer(topic.sender, ConsumerBuilder::startAtLatest);
+    topic.sendBodies(key, listBodies(5, 10));
+    scenario.runForMs(10_000);
+
+    assertThat(handledBodies).as("handled during the outage").isEqualTo(listBodies(5, 10));
   }
 
   /** Group 1 is two copies away from group 0. */

@@ -9,6 +9,7 @@ import io.pomelo.broker.Broker;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.TopicSettings;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
@@ -44,6 +45,16 @@ class SharedTopicOutageScenarioTest {
     restart.run();
     scenario.runForMs(15_000);
     topic.sendBodies(topic.listKeys().getFirst(), List.of("resumed"));
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "broker-outage-stalls-shared-topics",
+      message = "subscriptions of another broker group")
+  void consumedTopicAcceptsSendsThroughoutTheOutage() {
+    var _ = stopOtherGroup(TopicSettings.NONE);
+
+    sendOneDiskBudget();
   }
 
   @Test
