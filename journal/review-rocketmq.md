@@ -44,7 +44,7 @@ gives that symptom, and the tests failed before their fixes:
 | After a move and a split, starting the moved queues at their ends proved that the consumer was new | The local proof also needs that of the older group | The same |
 | A push consumer keeps the end that it was told when it reconnects, or when the leader changes, and the new connection knew no query | The node asks the client in which queues it has offsets | `StoppedBroadcastTest.pushConsumerSkipsNothingIfItReconnects...` |
 
-A push consumer with `CONSUME_FROM_TIMESTAMP` searches instead of asking for the end, and now gets the same correction. No test covers that.
+A push consumer with `CONSUME_FROM_TIMESTAMP` searches instead of asking for the end, and now gets the same correction (`pushConsumerThatStartsAtATimeSkipsNothingAcrossASplit`).
 
 ### `KEYS`
 

@@ -20,6 +20,8 @@ import org.apache.rocketmq.client.consumer.DefaultLitePullConsumer;
 import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
 import org.apache.rocketmq.client.impl.MQClientManager;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
+import org.apache.rocketmq.common.UtilAll;
+import org.apache.rocketmq.common.consumer.ConsumeFromWhere;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.common.message.MessageQueue;
 import org.junit.jupiter.api.Assertions;
@@ -55,6 +57,25 @@ class StoppedBroadcastTest extends Scenario {
 
     checkRestart(
         this::startLitePullConsumer,
+        () -> client.newAdminClient().getGrowth().raiseQueueCount(topic, 4));
+  }
+
+  @Test
+  void pushConsumerThatStartsAtATimeSkipsNothingAcrossASplit() throws Exception {
+    nameServer = TestCluster.getNameServers();
+    client = openNativeClient();
+    client.newAdminClient().createTopic(topic, 2, TopicSettings.NONE);
+
+    checkRestart(
+        instanceName -> {
+          DefaultMQPushConsumer consumer = createBroadcastConsumer();
+          consumer.setInstanceName(instanceName);
+          consumer.setConsumeFromWhere(ConsumeFromWhere.CONSUME_FROM_TIMESTAMP);
+          // The search finds the end of each queue.
+          consumer.setConsumeTimestamp(
+              UtilAll.timeMillisToHumanString3(System.currentTimeMillis() + 2000));
+          return new Reader(consumeConcurrently(consumer), consumer::shutdown);
+        },
         () -> client.newAdminClient().getGrowth().raiseQueueCount(topic, 4));
   }
 
