@@ -10,5 +10,6 @@
 - **Cost:** Two commands for each member that is silent for 1 s and returns. An election no longer saves a member that has been silent for 4.2 s.
 - **Remaining case:** A lease and an election together exceed 5 s. Timers were 6.0 s late if the leader fell silent 0.9 s after the consumer, and 5.3 s if
   it failed just before the lease ended. `timersAreOnTimeIfTheLeaderFailsBeforeItNoticesTheSilence` is expected to fail.
-- **Attempt:** With a lease of 2.5 s, the 35 runs with a powerless consumer and a failed leader stayed within 4.5 s. It was not kept: a consumer that pauses for 2.2 to 3.7 s would
+- **Attempts:** The first version also suspended a member whose heartbeat awaited its confirmation, and so refused that heartbeat.
+  With a lease of 2.5 s, the 35 runs with a powerless consumer and a failed leader stayed within 4.5 s. It was not kept: a consumer that pauses for 2.2 to 3.7 s would
   lose its queues, so its running calls could overlap with the next owner's, which the documented lease of 4 s excludes.

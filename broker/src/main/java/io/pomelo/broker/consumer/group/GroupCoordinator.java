@@ -66,6 +66,9 @@ public final class GroupCoordinator {
   /** Members whose suspension this leader has proposed and not yet applied. */
   private final LongHashSet suspendingMembershipIds = new LongHashSet();
 
+  /** Members whose heartbeat awaits a majority. They are not silent, and send no other. */
+  private final LongHashSet confirmingMembershipIds = new LongHashSet();
+
   private long nextSilenceCheckNanos;
 
   /** Until this time, a member that a restore has removed may still hold its lease. */
@@ -126,7 +129,9 @@ public final class GroupCoordinator {
       grantSuspensions.expireLeases();
       if (clock.getMonotonicNanos() - nextSilenceCheckNanos >= 0) {
         nextSilenceCheckNanos = clock.getMonotonicNanos() + SILENCE_CHECK_INTERVAL_NANOS;
-        leases.listSilentMembershipIds().forEach(this::proposeSuspension);
+        leases.listSilentMembershipIds().stream()
+            .filter(membershipId -> !confirmingMembershipIds.contains(membershipId))
+            .forEach(this::proposeSuspension);
       }
     }
   }
@@ -238,7 +243,20 @@ public final class GroupCoordinator {
   }
 
   private void proposeJoin(Request request, JoinGroupRequest join) {
+    ConsumerGroup group = state.getDirectory().findGroup(join.consumerGroup());
+    Member member = group == null ? null : group.findMember(join.memberId());
+    if (log.isLeader() && member != null && !isSuspended(member.getMembershipId())) {
+      // A suspension that follows this command would make the leader refuse the join.
+      postponeExpiry(request, member);
+    }
     proposer.proposeRequest(request, CommandType.JOIN_GROUP, join);
+  }
+
+  /** A member whose renewal awaits a commit is not silent. The client's lease is unchanged. */
+  private void postponeExpiry(Request request, Member member) {
+    if (!expiredMembershipIds.contains(member.getMembershipId())) {
+      leases.startLease(member, request.connection());
+    }
   }
 
   private void handleHeartbeat(Request request, HeartbeatRequest heartbeat) {
@@ -246,17 +264,14 @@ public final class GroupCoordinator {
       return;
     }
     if (isSuspended(heartbeat.membershipId())) {
-      if (!expiredMembershipIds.contains(heartbeat.membershipId())) {
-        // A slow commit must not expire the member. The client's lease is not extended yet.
-        leases.startLease(
-            Objects.requireNonNull(state.findMember(heartbeat.membershipId())),
-            request.connection());
-      }
+      postponeExpiry(request, Objects.requireNonNull(state.findMember(heartbeat.membershipId())));
       proposer.proposeRequest(request, CommandType.RESUME_MEMBER, heartbeat);
       return;
     }
+    confirmingMembershipIds.add(heartbeat.membershipId());
     log.confirmLeadership(
         confirmed -> {
+          confirmingMembershipIds.remove(heartbeat.membershipId());
           if (confirmed && log.isLeader()) {
             renewLease(request, heartbeat.membershipId(), heartbeat.knownVersion());
           } else {

@@ -144,6 +144,18 @@ class LeaseTest {
   }
 
   @Test
+  void memberWhoseHeartbeatAwaitsAMajorityIsNotSuspended() {
+    advanceWithHeartbeats(fixture, 500, standby);
+    fixture.sendRequest(
+        owner.connection, FrameType.HEARTBEAT, new HeartbeatRequest(owner.getMembershipId(), 0));
+
+    fixture.clock.advanceMs(600);
+    fixture.getBroker().poll();
+
+    assertThat(fixture.log.getUnappliedBytes()).isZero();
+  }
+
+  @Test
   void heartbeatsWriteNothingToTheLog() {
     long endPosition = fixture.log.getEndPosition();
 
