@@ -8,6 +8,7 @@ import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.broker.core.MemoryLedger;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.StartPosition;
@@ -197,6 +198,29 @@ class MemoryLimitsTest {
     assertThat(getLedger().getFreeBytes(MemoryUse.SESSIONS)).isPositive();
     TestMember.assertRefused(
         ErrorCode.SESSION_EXPIRED, () -> idle.send(TestMessage.of(orders, "", "")));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "broker-commits-exceed-waiting-share", message = "free waiting memory")
+  void committedHalfMessagesOfOneTopicLeaveWaitingMemoryForOthers() {
+    TopicMetadata accounts = fixture.createTopic("accounts", 1);
+    TopicMetadata orders = fixture.createTopic("orders", 1);
+    TestProducer billing = fixture.newProducer("billing");
+    billing.prepare(TestMessage.of(accounts, "blocked", "abandoned"));
+    List<Long> transactions =
+        IntStream.range(0, 7)
+            .mapToObj(_ -> billing.prepare(repeatMessage(accounts, "blocked", 500)))
+            .toList();
+    billing.sendBatch(repeatMessage(accounts, "blocked", 10_000));
+    restartFromCheckpoint();
+
+    transactions.forEach(billing::commit);
+
+    assertThat(getLedger().getFreeBytes(MemoryUse.WAITING_MESSAGES))
+        .as("free waiting memory")
+        .isPositive();
+    billing.prepare(TestMessage.of(orders, "order", "half"));
+    billing.send(TestMessage.of(orders, "order", "waiting"));
   }
 
   private List<Integer> reserveQueues(TopicMetadata topic, int queueCount, int subscriptionCount) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.metadata.BacklogPolicy;
@@ -16,6 +19,7 @@ import io.pomelo.protocol.timer.CancelTimersRequest.Timer;
 import io.pomelo.raft.config.ReplicaOptions;
 import io.pomelo.storage.log.LogOptions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -109,5 +113,83 @@ class SendRefusalTest {
 
     assertThat(lowered.getBroker().listHealthIssues()).isEmpty();
     lowered.sendTraffic(3);
+  }
+
+  /** The proportions of a log that was created with 8GiB, and now has the minimum of 256MiB. */
+  @Test
+  @ExpectedFailure(
+      bug = "storage-lowered-disk-budget-refuses-sends",
+      message = "that its disk-budget allows")
+  void smallestBudgetOnTheLargestSegmentsHoldsABacklogAndAcceptsSends() {
+    LogOptions log = new LogOptions(BUDGET_BYTES / 4, 128 << 10, 4, /* directIo= */ true);
+    BrokerGroup lowered = new BrokerGroup(new ReplicaOptions(log, 1 << 20, 1 << 20, 1 << 20));
+    TopicMetadata orders = lowered.createTopic("orders", TopicConfig.DEFAULT);
+    List<String> bodies = Collections.nCopies((int) (BUDGET_BYTES / 3 / BODY.length()), BODY);
+
+    bodies.forEach(body -> lowered.producer.send(TestMessage.of(orders, "a", body)));
+    lowered.sendTraffic(3);
+
+    lowered.assertBodies(orders, bodies);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "broker-drop-topic-refused-on-small-disks",
+      message = "BACKLOG_QUOTA_EXCEEDED")
+  void stalledDropTopicAcceptsSendsOnDisksOfHalfTheBudget() {
+    limitDisks(0.5);
+
+    assertDropTopicAcceptsSends();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "storage-backlog-copy-refuses-sends", message = "DISK_FULL")
+  void stalledDropTopicAcceptsSendsBesideBacklogsOnDisksJustBelowTheBudget() {
+    limitDisks(0.95);
+    for (String name : List.of("orders", "payments")) {
+      TestMessage message =
+          TestMessage.of(brokers.createTopic(name, TopicConfig.DEFAULT), "a", BODY);
+      while (brokers.producer.sendBatch(message).rejections().isEmpty()) {
+        brokers.group.runFor(500);
+      }
+    }
+
+    assertDropTopicAcceptsSends();
+  }
+
+  private void limitDisks(double budgetShare) {
+    brokers
+        .group
+        .getNodes()
+        .forEach(
+            node -> node.getFileSystem().setCapacityBytes((long) (BUDGET_BYTES * budgetShare)));
+    brokers.group.runFor(5000);
+  }
+
+  /** Sends a whole budget, under two leaders. */
+  private void assertDropTopicAcceptsSends() {
+    TopicMetadata events =
+        brokers.createTopic("events", TopicConfig.DEFAULT.withBacklogQuota(0, BacklogPolicy.DROP));
+    TestMessage message = TestMessage.of(events, "a", "x".repeat(15_000));
+    for (int term = 0; term < 2; term++) {
+      for (long sentBytes = 0; sentBytes < BUDGET_BYTES / 2; sentBytes += message.body().length()) {
+        try {
+          brokers.producer.send(message);
+        } catch (PomeloException e) {
+          // A leader hands over while its compaction leaves it less space than a follower has.
+          assertThat(e.getErrorCode()).isEqualTo(ErrorCode.NOT_LEADER);
+        }
+        brokers.group.runFor(100);
+      }
+      brokers
+          .group
+          .awaitLeader()
+          .getReplica()
+          .transferLeadership(brokers.findFollower().getNodeId(), _ -> {});
+      brokers.group.runFor(1000);
+    }
+
+    assertThat(brokers.fetchBodies(brokers.group.awaitLeader(), events).size()).isGreaterThan(10);
+    brokers.sendTraffic(0.02);
   }
 }

@@ -3,6 +3,7 @@ package io.pomelo.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.ManualExecutors;
 import io.pomelo.storage.file.CrashInjector;
@@ -117,6 +118,37 @@ class VoteStoreTest {
 
     assertThat(syncCount).as("sync count").hasValue(2);
     assertThat(durableTerm).isEqualTo(10);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "storage-vote-saves-accumulate", message = "queued writes")
+  void stalledDiskAccumulatesNoSaves() throws IOException {
+    VoteStore store = openStore();
+    executors.markerWriter.setPaused(true);
+
+    saveVotes(store, 1000);
+
+    assertThat(executors.markerWriter.getTaskCount()).as("queued writes").isEqualTo(1);
+    executors.markerWriter.setPaused(false);
+    executors.runAll();
+    assertThat(durableTerm).isEqualTo(1000);
+  }
+
+  @Test
+  void saveDuringAWriteIsWrittenNext() throws IOException {
+    VoteStore store = openStore();
+    fileSystem.setFaultInjector(
+        (_, _) -> {
+          if (store.getState().term() == 1) {
+            store.save(createState(2), () -> durableTerm = 2);
+          }
+        });
+
+    saveVotes(store, 1);
+
+    assertThat(durableTerm).isEqualTo(2);
+    fileSystem.simulatePowerLoss();
+    assertThat(openStore().getState().term()).isEqualTo(2);
   }
 
   private VoteStore openStore() throws IOException {
