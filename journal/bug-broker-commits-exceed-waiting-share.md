@@ -2,3 +2,9 @@
 
 - **Found by** a model that read the code, and reproduced by the model that fixed it.
 - **Symptom:** One topic's commits behind an open transaction filled `waiting_messages`, so every other topic's sends behind a transaction got `KEY_BACKLOG_FULL`.
+- **Cause:** A half message behind a transaction was checked against the share, but counted only from its decision, which cannot be refused.
+  The heap was not at risk: by calculation, the excess was at most 5/8 of the `transactions` share.
+- **Fix:** From format version 3 on, every half message that blocks its key reserves its 80 bytes in that check.
+- **Test:** `MemoryLimitsTest#committedHalfMessagesOfOneTopicLeaveWaitingMemoryForOthers`, seen failing before.
+- **Remaining, by reading:** Transactions that were opened under `transaction-order=commit` reserve nothing, and can wait once the topic is altered.
+- **Cost:** While many transactions are open, fewer messages can wait.

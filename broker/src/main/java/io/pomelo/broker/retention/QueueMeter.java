@@ -1,6 +1,10 @@
 package io.pomelo.broker.retention;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.Wire;
 import io.pomelo.storage.compaction.ScanStatus;
 import io.pomelo.storage.index.IndexCursor;
 import java.io.IOException;
@@ -15,11 +19,19 @@ import org.agrona.collections.Int2ObjectHashMap;
  *
  * <p>The index has no cumulative sizes, so the meter keeps sparse <i>marks</i> that have them, and
  * reads entries only up to the first mark. A backlog that only grows needs no read. Marks are
- * local, and the first measurement creates them.
+ * local, and the first measurement creates them. Fewer marks cost only reads.
  */
 final class QueueMeter implements IndexWalk {
   private static final int MIN_MARK_DISTANCE = 16;
   private static final int MAX_MARK_DISTANCE = 4096;
+
+  /** Is divided among the queues. An encoded mark takes about 8 bytes. */
+  private static final int TOTAL_MARK_COUNT = 1 << 19;
+
+  private static final int MIN_QUEUE_MARK_COUNT = 4;
+
+  /** Each measurement decodes all marks of its queue. */
+  private static final int MAX_QUEUE_MARK_COUNT = 1024;
 
   /**
    * A point between two entries.
@@ -31,10 +43,40 @@ final class QueueMeter implements IndexWalk {
   private record Mark(long offset, long precedingBytes, long visiblePosition) {}
 
   /** The first mark is at the first unexpired entry from {@code minOffset} on. */
-  private record MeasuredQueue(long minOffset, long minPosition, Deque<Mark> marks) {}
+  private record MeasuredQueue(long minOffset, long minPosition, Deque<Mark> marks) {
+    private static final Mark ZERO_MARK = new Mark(0, 0, 0);
+
+    /** Stores differences. As objects, even two marks would exceed a queue's share of memory. */
+    byte[] encodeMarks(ByteBuf buffer) {
+      Wire.writeVarLong(buffer.clear(), minOffset);
+      Wire.writeVarLong(buffer, minPosition);
+      Mark previous = ZERO_MARK;
+      for (Mark mark : marks) {
+        Wire.writeVarLong(buffer, mark.offset() - previous.offset());
+        Wire.writeVarLong(buffer, mark.precedingBytes() - previous.precedingBytes());
+        Wire.writeVarLong(buffer, mark.visiblePosition() - previous.visiblePosition());
+        previous = mark;
+      }
+      return ByteBufUtil.getBytes(buffer);
+    }
+
+    static MeasuredQueue decodeMarks(ByteBuf source) {
+      MeasuredQueue queue =
+          new MeasuredQueue(Wire.readVarLong(source), Wire.readVarLong(source), new ArrayDeque<>());
+      for (Mark mark = ZERO_MARK; source.isReadable(); queue.marks().add(mark)) {
+        mark =
+            new Mark(
+                mark.offset() + Wire.readVarLong(source),
+                mark.precedingBytes() + Wire.readVarLong(source),
+                mark.visiblePosition() + Wire.readVarLong(source));
+      }
+      return queue;
+    }
+  }
 
   private final QueueTable queues;
-  private final Int2ObjectHashMap<MeasuredQueue> measuredQueues = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<byte[]> measuredQueues = new Int2ObjectHashMap<>();
+  private final ByteBuf markBuffer = Unpooled.buffer();
   private final IndexCursor cursor;
   private long metadataVersion;
 
@@ -44,6 +86,7 @@ final class QueueMeter implements IndexWalk {
   private int queueId;
   private long minOffset;
   private long startPosition;
+  private long markDistance;
   private long readBytes;
   private long readCount;
 
@@ -67,13 +110,15 @@ final class QueueMeter implements IndexWalk {
    * minPosition}, or returns false if the result would be 0.
    */
   boolean startMeasurement(int queueId, long minOffset, long minPosition) {
-    MeasuredQueue previous = measuredQueues.remove(queueId);
+    byte[] encoded = measuredQueues.remove(queueId);
     long endOffset = queues.getIndexStore().getEndOffset(queueId);
     if (minOffset >= endOffset
         || !queues.hasRetainedMessages(queueId)
         || queues.getLastVisiblePosition(queueId) < minPosition) {
       return false;
     }
+    MeasuredQueue previous =
+        encoded == null ? null : MeasuredQueue.decodeMarks(markBuffer.clear().writeBytes(encoded));
     this.queueId = queueId;
     this.minOffset = minOffset;
     startPosition = Math.max(minPosition, queues.getExpiredPosition(queueId));
@@ -97,6 +142,9 @@ final class QueueMeter implements IndexWalk {
               queues.getLastVisiblePosition(queueId)));
     }
     cursor.seekRange(queueId, startOffset, marks.getFirst().offset());
+    markDistance =
+        Math.max(
+            MAX_MARK_DISTANCE, (marks.getFirst().offset() - startOffset) / MAX_QUEUE_MARK_COUNT);
     newMarks.clear();
     readBytes = 0;
     readCount = 0;
@@ -114,7 +162,7 @@ final class QueueMeter implements IndexWalk {
     }
     if (cursor.getAttribute() >= startPosition) {
       // Marks are densest at the start, where the next measurement is likely to begin.
-      if (readCount % MAX_MARK_DISTANCE == 0
+      if (readCount % markDistance == 0
           || (readCount >= MIN_MARK_DISTANCE && Long.bitCount(readCount) == 1)) {
         newMarks.add(new Mark(cursor.getOffset(), readBytes, cursor.getAttribute()));
       }
@@ -151,6 +199,33 @@ final class QueueMeter implements IndexWalk {
       marks.addFirst(
           new Mark(mark.offset(), baseBytes + mark.precedingBytes(), mark.visiblePosition()));
     }
-    measuredQueues.put(queueId, new MeasuredQueue(minOffset, startPosition, marks));
+    limitMarks(
+        Math.clamp(
+            TOTAL_MARK_COUNT / Math.max(1, queues.getRowLimit()),
+            MIN_QUEUE_MARK_COUNT,
+            MAX_QUEUE_MARK_COUNT));
+    measuredQueues.put(
+        queueId, new MeasuredQueue(minOffset, startPosition, marks).encodeMarks(markBuffer));
+  }
+
+  /** Keeps both ends, and between them marks whose distances from the first grow geometrically. */
+  private void limitMarks(int maxCount) {
+    if (marks.size() <= maxCount) {
+      return;
+    }
+    Mark first = marks.removeFirst();
+    Mark last = marks.removeLast();
+    double ratio = StrictMath.pow((double) (last.offset() - first.offset()), 1.0 / (maxCount - 1));
+    Deque<Mark> keptMarks = new ArrayDeque<>(List.of(first));
+    double minDistance = ratio;
+    for (Mark mark : marks) {
+      double distance = (double) (mark.offset() - first.offset());
+      if (distance >= minDistance) {
+        keptMarks.add(mark);
+        minDistance = distance * ratio;
+      }
+    }
+    keptMarks.add(last);
+    marks = keptMarks;
   }
 }

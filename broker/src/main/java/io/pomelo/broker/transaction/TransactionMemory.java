@@ -5,6 +5,7 @@ import static io.pomelo.broker.transaction.RowPool.NO_ROW;
 import io.pomelo.broker.core.MemoryLedger;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -42,6 +43,9 @@ final class TransactionMemory {
 
   /** Omits deleted topics. */
   private final Int2IntCounterMap waitingCountsByTopicId = new Int2IntCounterMap(0);
+
+  /** The half messages in FIFOs. A decision cannot be refused, and may make each of them wait. */
+  private long undecidedFifoCount;
 
   /** Accounts what {@code messages} and {@code transactions} already hold. */
   TransactionMemory(
@@ -105,9 +109,10 @@ final class TransactionMemory {
   }
 
   /** Returns whether a message of the topic may wait behind {@code keyBacklog} others. */
-  boolean canHoldMessage(int topicId, int keyBacklog) {
+  boolean canHoldMessage(int topicId, int keyBacklog, int formatVersion) {
+    long reservedBytes = formatVersion >= FormatVersion.V3 ? undecidedFifoCount * MESSAGE_BYTES : 0;
     return (long) waitingCountsByTopicId.get(topicId) * MESSAGE_BYTES
-        < ledger.getFreeBytes(MemoryUse.WAITING_MESSAGES)
+        < (ledger.getFreeBytes(MemoryUse.WAITING_MESSAGES) - reservedBytes)
             * (keyBacklog < SHORT_BACKLOG ? SHORT_BACKLOG_FACTOR : 1);
   }
 
@@ -123,6 +128,11 @@ final class TransactionMemory {
       bytesByProducerGroup.put(producerGroup, bytes);
     }
     ledger.addBytes(MemoryUse.TRANSACTIONS, bytes - previousBytes);
+    for (int message = transactions.getFirstMessage(transaction);
+        message != NO_ROW;
+        message = messages.getNextInTransaction(message)) {
+      undecidedFifoCount += messages.isInFifo(message) ? sign : 0;
+    }
   }
 
   /** Counts a decided message; {@code sign} is 1 when it starts to wait and -1 when it stops. */

@@ -152,7 +152,7 @@ public final class TransactionService implements BrokerComponent {
    * Returns, during apply, whether the topic has memory for a message behind {@code keyBacklog}.
    */
   public boolean canHoldMessage(int topicId, int keyBacklog) {
-    return memory.canHoldMessage(topicId, keyBacklog);
+    return memory.canHoldMessage(topicId, keyBacklog, context.log().getFormatVersion());
   }
 
   /**

@@ -8,7 +8,6 @@ import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.broker.core.MemoryLedger;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.StartPosition;
@@ -201,7 +200,6 @@ class MemoryLimitsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "broker-commits-exceed-waiting-share", message = "free waiting memory")
   void committedHalfMessagesOfOneTopicLeaveWaitingMemoryForOthers() {
     TopicMetadata accounts = fixture.createTopic("accounts", 1);
     TopicMetadata orders = fixture.createTopic("orders", 1);

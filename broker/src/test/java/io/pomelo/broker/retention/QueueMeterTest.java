@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.compaction.ScanStatus;
@@ -26,7 +25,6 @@ class QueueMeterTest {
   private final QueueMeter meter = new QueueMeter(fixture.getBroker().getQueues());
 
   @Test
-  @ExpectedFailure(bug = "broker-size-marks-exhaust-heap", message = "heap of one queue")
   void queueAmongManyTakesLittleHeapAndIsMeasuredExactly() throws Exception {
     int messageCount = 50_000;
     TestMessage message = TestMessage.of(orders, "k", "").withQueueId(0);

@@ -55,7 +55,8 @@ public final class PersistentState {
   /** The membership entry that a restore from a backup has appended, and no leader has written. */
   private @Nullable LogPoint importedPoint;
 
-  private int unsyncedVoteCount;
+  private long voteCount;
+  private long durableVoteCount;
 
   private PersistentState(VoteStore store, RandomGenerator random, FileIdentity fileIdentity) {
     this.store = store;
@@ -176,13 +177,13 @@ public final class PersistentState {
   }
 
   private void saveVote() {
-    unsyncedVoteCount++;
-    saveState(() -> unsyncedVoteCount--);
+    voteCount++;
+    saveState();
   }
 
   /** Returns whether the current term and vote would survive a power loss. */
   public boolean isVoteDurable() {
-    return unsyncedVoteCount == 0;
+    return durableVoteCount == voteCount;
   }
 
   /** Returns whether the directory may have forgotten votes or acknowledged entries. */
@@ -198,7 +199,7 @@ public final class PersistentState {
     if (isRestored != isRestored()) {
       restoreId = isRestored ? drawRestoreId() : MessageHeader.NOT_RESTORED;
       importedPoint = null;
-      saveState(() -> {});
+      saveState();
     }
   }
 
@@ -208,7 +209,7 @@ public final class PersistentState {
 
   public void setStoredPrefixes(List<StoredPrefix> storedPrefixes) {
     this.storedPrefixes = storedPrefixes;
-    saveState(() -> {});
+    saveState();
   }
 
   public List<TermBoundary> getTermBoundaries() {
@@ -217,18 +218,19 @@ public final class PersistentState {
 
   public void setTermBoundaries(List<TermBoundary> termBoundaries) {
     this.termBoundaries = termBoundaries;
-    saveState(() -> {});
+    saveState();
   }
 
   public void rewriteFiles() {
-    saveState(() -> {});
+    saveState();
   }
 
   private long drawRestoreId() {
     return random.nextLong(1, Long.MAX_VALUE);
   }
 
-  private void saveState(Runnable onDurable) {
+  private void saveState() {
+    long savedVoteCount = voteCount;
     store.save(
         encodeState(
             term,
@@ -239,7 +241,7 @@ public final class PersistentState {
             pointBeforeRebuild,
             termBoundaries,
             importedPoint),
-        onDurable);
+        () -> durableVoteCount = savedVoteCount);
   }
 
   private static VoteState encodeState(

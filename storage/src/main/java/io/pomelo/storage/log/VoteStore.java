@@ -10,25 +10,29 @@ import io.pomelo.storage.file.MirroredFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@link VoteState} durable. Used on the replica thread. */
 public final class VoteStore {
   private static final FileFormat FORMAT = new FileFormat("PVOT", 1);
 
+  private record PendingSave(VoteState state, Runnable onDurable) {}
+
   private final MirroredFile file;
   private final WriteQueue writes;
-  private volatile VoteState state;
+  private final Executor replicaExecutor;
+  private VoteState state;
 
-  /** The number of calls of {@link #save}. It is raised after {@link #state} is set. */
-  private final AtomicLong saveCount = new AtomicLong();
-
-  /** How many of those the files include. Belongs to the writing thread. */
-  private long durableSaveCount;
+  /** The newest save until it is durable. Exactly one write is queued or running meanwhile. */
+  private final AtomicReference<@Nullable PendingSave> pendingSave = new AtomicReference<>();
 
   private VoteStore(MirroredFile file, StorageExecutors executors, VoteState state) {
     this.file = file;
     this.writes = new WriteQueue(executors, executors.markerWriter());
+    this.replicaExecutor = executors.replica();
     this.state = state;
   }
 
@@ -76,20 +80,22 @@ public final class VoteStore {
   }
 
   /**
-   * Writes {@code newState} or a later state, then runs {@code onDurable} on the replica thread, in
-   * call order. Waiting saves share one write, so a slow disk builds no queue of them.
+   * Writes {@code newState}, then runs {@code onDurable} on the replica thread. It replaces an
+   * earlier save that still waits, and that one's callback, so a stalled disk accumulates nothing.
    */
   public void save(VoteState newState, Runnable onDurable) {
     state = newState;
-    long saveNumber = saveCount.incrementAndGet();
-    writes.submitTask(() -> writeNewestState(saveNumber), onDurable);
+    if (pendingSave.getAndSet(new PendingSave(newState, onDurable)) == null) {
+      writes.submitTask(this::writeNewestState);
+    }
   }
 
-  private void writeNewestState(long saveNumber) throws IOException {
-    if (saveNumber > durableSaveCount) {
-      long includedCount = saveCount.get();
-      file.write(state);
-      durableSaveCount = includedCount;
+  private void writeNewestState() throws IOException {
+    PendingSave save = Objects.requireNonNull(pendingSave.get());
+    file.write(save.state());
+    replicaExecutor.execute(save.onDurable());
+    if (!pendingSave.compareAndSet(save, null)) {
+      writes.submitTask(this::writeNewestState);
     }
   }
 

@@ -3,7 +3,6 @@ package io.pomelo.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.ManualExecutors;
 import io.pomelo.storage.file.CrashInjector;
@@ -121,7 +120,6 @@ class VoteStoreTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "storage-vote-saves-accumulate", message = "queued writes")
   void stalledDiskAccumulatesNoSaves() throws IOException {
     VoteStore store = openStore();
     executors.markerWriter.setPaused(true);
