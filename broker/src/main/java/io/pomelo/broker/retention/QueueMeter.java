@@ -178,6 +178,10 @@ final class QueueMeter implements IndexWalk {
     return queues.getPublishedBytes(queueId) - marks.getFirst().precedingBytes();
   }
 
+  long getPublishedBytes(int queueId) {
+    return queues.getPublishedBytes(queueId);
+  }
+
   /** Returns the count of messages that the completed measurement includes. */
   long getMeasuredCount() {
     return queues.getIndexStore().getEndOffset(queueId) - getFirstOffset();

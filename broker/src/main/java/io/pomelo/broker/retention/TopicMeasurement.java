@@ -23,6 +23,7 @@ final class TopicMeasurement implements IndexWalk {
   private long totalBytes;
   private long messageCount;
   private long minOffsetSum;
+  private long publishedBytes;
 
   TopicMeasurement(
       TopicMetadata topic,
@@ -70,6 +71,7 @@ final class TopicMeasurement implements IndexWalk {
   private boolean startMeasurement(int queueId) {
     long minOffset = minOffsets.applyAsLong(queueId);
     minOffsetSum += minOffset;
+    publishedBytes += meter.getPublishedBytes(queueId);
     return meter.startMeasurement(queueId, minOffset, minPosition);
   }
 
@@ -81,6 +83,13 @@ final class TopicMeasurement implements IndexWalk {
   /** Returns the sum, which is a lower bound if a step has failed. */
   long getTotalBytes() {
     return totalBytes;
+  }
+
+  /**
+   * Returns a counter of the bytes that the topic has received. Only differences have a meaning.
+   */
+  long getPublishedBytes() {
+    return publishedBytes;
   }
 
   long getMessageCount() {

@@ -53,10 +53,7 @@ final class TopicSizeScan {
    */
   private static final long YOUNG_BACKLOG_MS = 5000;
 
-  /**
-   * A topic with the drop policy is refused only this far above the default quota of the disks, so
-   * that it still reaches that of a slightly larger budget.
-   */
+  /** A topic whose drops are suspended is refused only this far above its quota. */
   private static final double DROP_POLICY_REFUSAL_FACTOR = 1.25;
 
   /** A third of the space that a disk in its steady state has for an outage. */
@@ -70,13 +67,18 @@ final class TopicSizeScan {
 
   /** The meters of one term of leadership. */
   record Meters(
-      QueueMeter backlog, QueueMeter retained, QueueMeter reserved, ReplayAllowances replays) {
+      QueueMeter backlog,
+      QueueMeter retained,
+      QueueMeter reserved,
+      ReplayAllowances replays,
+      DropAllowances drops) {
     Meters(QueueTable queues) {
       this(
           new QueueMeter(queues),
           new QueueMeter(queues),
           new QueueMeter(queues),
-          new ReplayAllowances());
+          new ReplayAllowances(),
+          new DropAllowances());
     }
   }
 
@@ -90,6 +92,7 @@ final class TopicSizeScan {
   private final QueueTable queues;
   private final ConsumerService consumers;
   private final ReplayAllowances replays;
+  private final DropAllowances drops;
   private final Long2LongHashMap pendingBytesByTopicId;
   private final long totalPendingBytes;
   private final List<QuotaViolation> inheritedViolations;
@@ -127,6 +130,8 @@ final class TopicSizeScan {
     headroomBytes = diskSpace.capacityBytes();
     replays = meters.replays();
     replays.removeDeletedTopics(queues);
+    drops = meters.drops();
+    drops.removeDeletedTopics(queues);
     meters.backlog().removeDeletedQueues();
     meters.retained().removeDeletedQueues();
     meters.reserved().removeDeletedQueues();
@@ -273,7 +278,7 @@ final class TopicSizeScan {
       searchCutoff(cutoffs.all(), topicId, measured.retained(), config.retentionBytes());
     }
     // Dropping cannot be undone, so it follows the budget, which other programs' files do not
-    // change. Both quotas count the pending sizes, or refusals would begin before the drops.
+    // change. Smaller disks count only as far as new messages need their space.
     boolean isDropping = config.backlogPolicy() == BacklogPolicy.DROP;
     Quotas diskQuotas = computeQuotas(measured, diskSpace, totalBacklogBytes + totalPendingBytes);
     Quotas quotas =
@@ -282,17 +287,10 @@ final class TopicSizeScan {
             : diskQuotas;
     long quotaBytes = quotas.backlogBytes();
     if (isDropping && config.backlogQuotaBytes() == 0) {
-      long diskQuotaBytes = diskQuotas.backlogBytes();
       quotaBytes =
-          Math.min(
-              quotaBytes, Blocks.alignUp((long) (diskQuotaBytes * DROP_POLICY_REFUSAL_FACTOR)));
+          drops.updateQuota(topicId, measured.backlog(), diskQuotas.backlogBytes(), quotaBytes);
     }
-    boolean isRefused =
-        evaluateBacklog(
-            measured.topic(),
-            measured.backlog(),
-            quotaBytes,
-            isDropping ? quotas.backlogBytes() : Long.MAX_VALUE);
+    boolean isRefused = evaluateBacklog(measured.topic(), measured.backlog(), quotaBytes);
     TopicMeasurement reserved = measured.reserved();
     if (isRefused
         || (isDropping && evaluateHeldBacklog(measured, totalBacklogBytes + totalPendingBytes))
@@ -391,8 +389,7 @@ final class TopicSizeScan {
   }
 
   /** Returns whether the backlog refuses the topic's sends. */
-  private boolean evaluateBacklog(
-      TopicMetadata topic, TopicMeasurement backlog, long quotaBytes, long dropQuotaBytes) {
+  private boolean evaluateBacklog(TopicMetadata topic, TopicMeasurement backlog, long quotaBytes) {
     int topicId = topic.topicId();
     TopicConfig config = topic.config();
     headroomBytes = Math.min(headroomBytes, quotaBytes - backlog.getTotalBytes());
@@ -410,8 +407,9 @@ final class TopicSizeScan {
     if (config.backlogQuotaBytes() == 0 && slowest.hasMembers() && isYoung(largest)) {
       return false;
     }
-    searchCutoff(cutoffs.all(), topicId, backlog, dropQuotaBytes);
-    if (exceedsAllowance && quotaBytes < dropQuotaBytes) {
+    if (config.backlogPolicy() == BacklogPolicy.DROP) {
+      searchCutoff(cutoffs.all(), topicId, backlog, quotaBytes);
+    } else if (exceedsAllowance) {
       violations.add(new QuotaViolation(topicId, slowest.consumerGroup(), quotaBytes));
       return true;
     }

@@ -212,7 +212,16 @@ class EarlyExpiryTest {
 
   @Test
   void droppingTopicDoesNotFillFileSystemsThatAreSmallerThanTheBudget() {
-    assertStalledTopicLeavesSpaceOnSmallDisks(createDroppingTopic());
+    TopicMetadata events = createDroppingTopic();
+    group.getNodes().forEach(node -> node.getFileSystem().setCapacityBytes(BUDGET_BYTES / 2));
+    group.runFor(5000);
+
+    for (long sentBytes = 0; sentBytes < 2 * BUDGET_BYTES; sentBytes += 30_000) {
+      brokers.producer.send(TestMessage.of(events, "a", "x".repeat(30_000)));
+      group.runFor(100);
+    }
+
+    brokers.sendTraffic(0.02);
   }
 
   private TopicMetadata createDroppingTopic() {
