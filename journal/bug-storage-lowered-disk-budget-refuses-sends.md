@@ -7,5 +7,11 @@
   In that case, 140 MiB remain.
 - **Test:** `SendRefusalTest#segmentsOfALargerBudgetLeaveSpaceForSends`. In one run, three real nodes that were lowered from 8GiB to 384MiB acknowledged all of
   7,000 messages of 100 kB, and ended at 187 MiB each.
-- **Remaining, by calculation:** The log is still freed in 64 MiB segments, so a budget near the minimum of 256MiB can refuse sends.
-- **Cost:** None unless the budget was lowered.
+
+## Near the minimum budget
+
+- **Symptom:** With segments of a quarter of the budget, as at 256MiB after 8GiB, a backlog within its quota caused `DISK_FULL`.
+- **Fix:** A start splits segments that are at least eight times too large. Exact accounting was rejected by calculation: two old segments and one topic's quota exceed the budget.
+- **Test:** `SendRefusalTest#smallestBudgetOnTheLargestSegmentsHoldsABacklogAndAcceptsSends`, seen failing before, and `SegmentSplitTest`.
+- **Failed attempt:** The first version copied a segment again after a crash. `SegmentSplitTest` showed that this could replace the good copy with a partly truncated source.
+- **Cost:** That one start copies the whole log. If it is interrupted, `storage verify` and a cold backup cannot read the log until the node has started again.

@@ -10,6 +10,13 @@
 
 Cost: up to twice the log's write volume; latency and throughput were not measured.
 
-**Open:** A lost write can still expose an entry that a new leader has truncated. `TruncatedRecordTest` shows that, and is expected to fail. By reading, so can device blocks
-under a new segment that was only allocated. Both need a disk that loses a write after `fdatasync`, which the guarantees exclude. No fix was tried: it needs the position and the term
-in each record's checksum, which producers compute and released logs lack.
+## Truncated entries
+
+A lost write could also expose an entry that a new leader had truncated, or that recovery had dropped. Each write epoch now zeroes and syncs those before its first entry.
+Their extent is unknown after a start, so the log writer reads each remaining segment until it finds 5 MiB of zeros, which no body can contain.
+
+- **Test:** `TruncatedRecordTest`. Its truncation case was an expected failure before.
+- **Cost:** The first write after a truncation waits for one more sync. After a start, it waits for about 15 MiB of reads. Neither was measured.
+- **Remaining, by reading:** A disk that loses the zeros too; device blocks under a new segment that was only allocated; and unsynced entries that a power loss
+  kept beyond a gap of 5 MiB. Each also needs a write that is lost after `fdatasync`, and an old record of equal size at the same offset.
+  Closing them needs the position and the term in each record's checksum, which producers compute and released logs lack.

@@ -117,9 +117,6 @@ class SendRefusalTest {
 
   /** The proportions of a log that was created with 8GiB, and now has the minimum of 256MiB. */
   @Test
-  @ExpectedFailure(
-      bug = "storage-lowered-disk-budget-refuses-sends",
-      message = "that its disk-budget allows")
   void smallestBudgetOnTheLargestSegmentsHoldsABacklogAndAcceptsSends() {
     LogOptions log = new LogOptions(BUDGET_BYTES / 4, 128 << 10, 4, /* directIo= */ true);
     BrokerGroup lowered = new BrokerGroup(new ReplicaOptions(log, 1 << 20, 1 << 20, 1 << 20));
@@ -133,9 +130,6 @@ class SendRefusalTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "broker-drop-topic-refused-on-small-disks",
-      message = "BACKLOG_QUOTA_EXCEEDED")
   void stalledDropTopicAcceptsSendsOnDisksOfHalfTheBudget() {
     limitDisks(0.5);
 

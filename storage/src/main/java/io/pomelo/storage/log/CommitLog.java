@@ -45,6 +45,10 @@ public final class CommitLog implements LogRetention, AutoCloseable {
   private int writeEpoch;
   private LogPoint submitted;
   private LogPoint durable;
+
+  /** Discarded entries may be on disk up to here. At first, a crash may have left any. */
+  private long discardedEndPosition = Long.MAX_VALUE;
+
   private @Nullable LogPoint lostPoint;
   private LogManifest durableManifest;
   private boolean isManifestOutdated;
@@ -290,6 +294,12 @@ public final class CommitLog implements LogRetention, AutoCloseable {
 
   /** Starts the I/O for all changes since the previous call. */
   public void poll() {
+    if (discardedEndPosition > 0 && isEpochDurable()) {
+      long startPosition = submitted.endPosition();
+      long endPosition = Math.max(startPosition, discardedEndPosition);
+      pipeline.submitErasure(() -> pool.eraseEntries(startPosition, endPosition));
+      discardedEndPosition = 0;
+    }
     if (submitted.index() < getLast().index()
         && isEpochDurable()
         && preallocator.hasSpaceFor(getEndPosition())) {
@@ -407,6 +417,7 @@ public final class CommitLog implements LogRetention, AutoCloseable {
 
   private void startWriteEpoch(LogPoint point) {
     writeEpoch++;
+    discardedEndPosition = Math.max(discardedEndPosition, submitted.endPosition());
     submitted = point;
     isManifestOutdated = true;
   }

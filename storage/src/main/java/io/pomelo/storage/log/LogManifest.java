@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Within one <i>write epoch</i>, each log position is written at most once. Opening, truncating
  * or resetting the log starts a new epoch, whose manifest is durable before any of its entries is
  * written. That single atomic write invalidates the sync markers of earlier epochs, and all their
- * entries above {@code marker}, without erasing them.
+ * entries above {@code marker}, before they are erased.
  *
  * @param marker the current write epoch, and a point up to which the log is synced
  * @param points the {@link PointIndex} up to {@code marker}; the first is the start of the log

@@ -5,7 +5,8 @@ import io.pomelo.storage.file.Blocks;
 /**
  * Local settings of a commit log; replicas may differ in all of them.
  *
- * @param segmentSize bytes per segment file of a new log; an existing log keeps its own
+ * @param segmentSize bytes per segment file of a new log; an existing log keeps its own, unless
+ *     {@link SegmentSplit} applies
  * @param tailCacheBytes the off-heap budget for the newest entries; entries that are not durable
  *     yet stay in memory even beyond it
  * @param maxRecycledSegments how many segments of a deleted prefix are kept for reuse

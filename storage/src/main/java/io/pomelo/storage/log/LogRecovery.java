@@ -75,6 +75,27 @@ final class LogRecovery {
       FileSystem fileSystem,
       ByteBufAllocator allocator)
       throws IOException {
+    RecoveredLog log = recoverFiles(directory, options, checkpointPoint, fileSystem, allocator);
+    LogManifest manifest = log.manifest();
+    if (!SegmentSplit.isSplitNeeded(manifest.segmentSize(), options.segmentSize())) {
+      return log;
+    }
+    log.markerFile().close();
+    SegmentSplit.beginSplit(fileSystem, directory);
+    log.manifestFile()
+        .write(
+            new LogManifest(
+                options.segmentSize(), manifest.marker(), manifest.points(), manifest.lostPoint()));
+    return recoverFiles(directory, options, checkpointPoint, fileSystem, allocator);
+  }
+
+  private static RecoveredLog recoverFiles(
+      Path directory,
+      LogOptions options,
+      LogPoint checkpointPoint,
+      FileSystem fileSystem,
+      ByteBufAllocator allocator)
+      throws IOException {
     fileSystem.createDirectories(directory);
     MirroredFile manifestFile = LogManifest.newFile(fileSystem, directory);
     ByteBuf payload = manifestFile.recover();
@@ -95,6 +116,7 @@ final class LogRecovery {
             directory,
             oldManifest.segmentSize(),
             options.directIo() ? OpenMode.DIRECT_WRITE : OpenMode.WRITE);
+    SegmentSplit.finishSplit(files, oldManifest);
     SyncMarkerFile markerFile = new SyncMarkerFile(files);
     try {
       if (payload == null) {

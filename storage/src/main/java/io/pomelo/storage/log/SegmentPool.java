@@ -1,5 +1,6 @@
 package io.pomelo.storage.log;
 
+import io.pomelo.protocol.Limits;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
@@ -25,10 +26,13 @@ import org.jspecify.annotations.Nullable;
  * preallocation.
  */
 final class SegmentPool implements Closeable {
-  private static final String SPARE_FILE_NAME = "spare";
+  static final String SPARE_FILE_NAME = "spare";
 
   /** Bounds the preallocation I/O that a log sync can queue behind. */
   static final int MAX_CHUNK_SIZE = 1 << 20;
+
+  /** A longer run of zeros than any message body shows that nothing was written beyond it. */
+  private static final int MAX_ZERO_RUN_BYTES = Limits.MAX_BODY_BYTES + MAX_CHUNK_SIZE;
 
   private final SegmentFiles files;
   private final FileSystem fileSystem;
@@ -83,6 +87,66 @@ final class SegmentPool implements Closeable {
       }
     }
     return fileSystem.open(files.getFile(segment), files.writeMode());
+  }
+
+  /**
+   * Durably zeroes what earlier write epochs have left between two entry boundaries, for the same
+   * reason as in a recycled segment. Called on the log writer, before it writes there.
+   */
+  synchronized void eraseEntries(long startPosition, long endPosition) throws IOException {
+    for (long segment :
+        segments.subSet(
+            files.getSegment(startPosition), true, files.getSegment(endPosition), true)) {
+      if (isPrepared(segment)) {
+        long basePosition = segment * files.segmentSize();
+        eraseRange(
+            files.getFile(segment),
+            Math.max(0, startPosition - basePosition),
+            endPosition - basePosition);
+      }
+    }
+  }
+
+  private void eraseRange(Path file, long startOffset, long maxOffset) throws IOException {
+    long endOffset = findWrittenEnd(file, startOffset, maxOffset);
+    if (endOffset > startOffset) {
+      try (FileHandle handle = fileSystem.open(file, files.writeMode())) {
+        // In descending order, an interruption leaves no zeros before the remaining entries.
+        while (endOffset > startOffset) {
+          int length = (int) Math.min(zeros.capacity(), endOffset - startOffset);
+          endOffset -= length;
+          handle.writeFully(zeros.clear().limit(length), endOffset);
+        }
+        handle.sync();
+      }
+    }
+  }
+
+  private long findWrittenEnd(Path file, long startOffset, long maxOffset) throws IOException {
+    long endOffset = startOffset;
+    ByteBuffer chunk = ByteBuffer.allocate(zeros.capacity());
+    try (FileHandle handle = fileSystem.open(file, OpenMode.READ)) {
+      long limit = Math.min(maxOffset, handle.getSize());
+      for (long offset = startOffset;
+          offset < limit && offset - endOffset < MAX_ZERO_RUN_BYTES;
+          offset += chunk.capacity()) {
+        int length = (int) Math.min(chunk.capacity(), limit - offset);
+        if (!hasOnlyZeros(handle, chunk.clear().limit(length), offset)) {
+          endOffset = Blocks.alignUp(offset + length);
+        }
+      }
+    }
+    return endOffset;
+  }
+
+  private boolean hasOnlyZeros(FileHandle handle, ByteBuffer chunk, long offset) {
+    try {
+      handle.readFully(chunk, offset);
+      return chunk.flip().equals(zeros.clear().limit(chunk.limit()));
+    } catch (IOException e) {
+      // Writing replaces an unreadable sector.
+      return false;
+    }
   }
 
   private boolean isPrepared(long segment) throws IOException {

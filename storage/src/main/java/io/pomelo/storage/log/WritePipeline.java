@@ -116,6 +116,11 @@ final class WritePipeline implements Closeable {
     }
   }
 
+  /** Runs {@code erasure} after the submitted entries are written, and before any later ones. */
+  void submitErasure(StorageExecutors.IoTask erasure) {
+    executeStage(entryWrites, segmentWriter, erasure);
+  }
+
   /** Writes the latest marker to both slots. */
   void submitMarkerRewrite() {
     executeStage(markerWrites, markerFile, markerFile::rewriteSlots);

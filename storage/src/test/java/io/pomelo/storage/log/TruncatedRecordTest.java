@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.record.RecordContent;
 import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.MemoryFileSystem.FaultInjector;
+import io.pomelo.storage.file.MemoryFileSystem.Operation;
 import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,13 +25,32 @@ class TruncatedRecordTest {
 
   @Test
   @Timeout(60)
-  @ExpectedFailure(
-      bug = "storage-stale-block-served-as-another-message",
-      message = "the failure of the read")
   void lostWriteDoesNotExposeARecordOfATruncatedEntry() throws IOException {
     fixture.openLog(LogPoint.ORIGIN);
     int size = writeRecord(1, "declined");
     fixture.log.truncateAfter(LogPoint.ORIGIN);
+
+    assertLostWriteIsDetected(size);
+  }
+
+  @Test
+  @Timeout(60)
+  void lostWriteDoesNotExposeARecordThatRecoveryDropped() throws IOException {
+    fixture.openLog(LogPoint.ORIGIN);
+    fixture.fileSystem.setFaultInjector(
+        (operation, path) -> {
+          if (operation == Operation.WRITE && path.toString().matches(".*/(marker|manifest).*")) {
+            throw new DiskFullException(path, null);
+          }
+        });
+    int size = writeRecord(1, "declined");
+    fixture.fileSystem.setFaultInjector(FaultInjector.NONE);
+    assertThat(fixture.restartLog(LogPoint.ORIGIN).getLast()).isEqualTo(LogPoint.ORIGIN);
+
+    assertLostWriteIsDetected(size);
+  }
+
+  private void assertLostWriteIsDetected(int size) throws IOException {
     fixture.runUntilIdle();
     try (FileHandle handle = fixture.fileSystem.open(fixture.files.getFile(0), OpenMode.WRITE)) {
       ByteBuffer previousBlock = ByteBuffer.allocate(Blocks.SIZE);

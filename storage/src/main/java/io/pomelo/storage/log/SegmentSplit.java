@@ -1,0 +1,104 @@
+package io.pomelo.storage.log;
+
+import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.file.OpenMode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Divides the files of a closed log whose segments are too large for its disk budget. Between the
+ * two steps, the caller writes a manifest with the new size. Methods block, and can be repeated
+ * after a failure at any point.
+ */
+final class SegmentSplit {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentSplit.class);
+
+  /** Exists while a file may hold several segments of the manifest's size. */
+  private static final String FLAG_FILE_NAME = "splitting";
+
+  /** From this factor on, the two partly used segments take about an eighth of the budget. */
+  private static final int MIN_FACTOR = 8;
+
+  private SegmentSplit() {}
+
+  static boolean isSplitNeeded(long segmentSize, long newSegmentSize) {
+    return segmentSize / newSegmentSize >= MIN_FACTOR && segmentSize % newSegmentSize == 0;
+  }
+
+  static void beginSplit(FileSystem fileSystem, Path directory) throws IOException {
+    Path spareFile = directory.resolve(SegmentPool.SPARE_FILE_NAME);
+    if (fileSystem.exists(spareFile)) {
+      fileSystem.delete(spareFile);
+    }
+    try (FileHandle handle = fileSystem.open(directory.resolve(FLAG_FILE_NAME), OpenMode.WRITE)) {
+      handle.sync();
+    }
+    fileSystem.syncDirectory(directory);
+  }
+
+  /** Has no effect unless a split has begun. {@code manifest} is durable. */
+  static void finishSplit(SegmentFiles files, LogManifest manifest) throws IOException {
+    FileSystem fileSystem = files.fileSystem();
+    Path flagFile = files.directory().resolve(FLAG_FILE_NAME);
+    if (!fileSystem.exists(flagFile)) {
+      return;
+    }
+    LOGGER.info(
+        "Copying the log in {} into segments of {} bytes, because disk-budget was lowered",
+        files.directory(),
+        files.segmentSize());
+    for (long basePosition :
+        SegmentFiles.listBasePositions(fileSystem, files.directory()).reversed()) {
+      splitFile(files, basePosition, manifest);
+    }
+    fileSystem.delete(flagFile);
+    fileSystem.syncDirectory(files.directory());
+  }
+
+  /** Moves one segment at a time out of the file's end, and so needs the space of only one. */
+  private static void splitFile(SegmentFiles files, long basePosition, LogManifest manifest)
+      throws IOException {
+    long segmentSize = files.segmentSize();
+    try (FileHandle source =
+        files.fileSystem().open(files.getFile(files.getSegment(basePosition)), OpenMode.WRITE)) {
+      while (source.getSize() > segmentSize) {
+        long offset = (source.getSize() - 1) / segmentSize * segmentSize;
+        long position = basePosition + offset;
+        if (position + segmentSize > manifest.getStartPosition()
+            && position < manifest.marker().point().endPosition()) {
+          Path file = files.getFile(files.getSegment(position));
+          // After a crash, the source of an existing copy may be partly truncated.
+          if (!files.fileSystem().exists(file)) {
+            files.fileSystem().rename(copyToSpare(files, source, offset), file);
+          }
+          files.fileSystem().syncDirectory(files.directory());
+        }
+        source.truncate(offset);
+      }
+      source.sync();
+    }
+  }
+
+  private static Path copyToSpare(SegmentFiles files, FileHandle source, long offset)
+      throws IOException {
+    ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(files.segmentSize()));
+    for (int index = 0; index < content.capacity(); index += Blocks.SIZE) {
+      try {
+        source.readFully(content.slice(index, Blocks.SIZE), offset + index);
+      } catch (IOException e) {
+        // If the block belongs to an entry, its checksum fails, and a peer's copy repairs it.
+      }
+    }
+    Path spareFile = files.directory().resolve(SegmentPool.SPARE_FILE_NAME);
+    try (FileHandle target = files.fileSystem().open(spareFile, OpenMode.WRITE)) {
+      target.writeFully(content, 0);
+      target.sync();
+    }
+    return spareFile;
+  }
+}
