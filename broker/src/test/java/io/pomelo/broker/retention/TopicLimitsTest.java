@@ -7,6 +7,7 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicConfig;
@@ -18,6 +19,7 @@ import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.compaction.ScanStatus;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -269,6 +271,28 @@ class TopicLimitsTest {
           .isEqualTo(
               sizes.stream().skip(Math.max(minOffset, expiredCount)).mapToLong(size -> size).sum());
     }
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "broker-timer-burst-drops-other-topics-backlog",
+      message = "unconsumed messages")
+  void firingTimersDropNothingFromAnotherTopic() {
+    TopicMetadata reminders = fixture.createTopic("reminders", 1);
+    TestMessage timer =
+        newMessage(reminders, 0).withDeliverAtMs(fixture.getWallTimeMs() / 1000 * 1000 + 12_000);
+    producer.send(Collections.nCopies(900, timer).toArray(TestMessage[]::new));
+    // The bucket of that second is drained only with this one.
+    producer.send(timer.withDeliverAtMs(timer.deliverAtMs() + 999));
+
+    TopicMetadata metrics =
+        fixture.createTopic(
+            "metrics", 1, TopicConfig.DEFAULT.withBacklogQuota(0, BacklogPolicy.DROP));
+    for (int number = 0; number < 200; number++) {
+      producer.send(newMessage(metrics, number));
+      fixture.advanceMs(100);
+    }
+    assertThat(readNumbers(metrics).size()).as("unconsumed messages").isEqualTo(200);
   }
 
   private TopicMetadata createTopicWithQuota(long messageCount, BacklogPolicy policy) {
