@@ -5,9 +5,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Keeps other programs' files from deleting the backlog of a topic with the drop policy. A backlog
- * above the quota of the disks stays until the topic's own new messages displace it. The state
- * belongs to one term of leadership.
+ * Keeps other programs' files and pending messages from deleting the backlog of a topic with the
+ * drop policy. A backlog above the quota of the disks stays until the topic's own new messages
+ * displace it. The state belongs to one term of leadership.
  */
 final class DropAllowances {
   /**

@@ -30,7 +30,7 @@ final class PendingSizeMeter {
   private static final int PASSES_PER_CAPACITY = 64;
 
   // The pause after a pass, as a multiple of its duration. The log's growth shows no cancellation
-  // or deletion, so those are found by the periodic passes, which are frequent during a refusal.
+  // or deletion, so those are found by the periodic passes, which are frequent at a quota.
   private static final int SHORT_PAUSE_FACTOR = 4;
   private static final int LONG_PAUSE_FACTOR = 100;
   private static final long MIN_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -43,6 +43,7 @@ final class PendingSizeMeter {
   private Long2LongHashMap bytesByTopicId = new Long2LongHashMap(0);
   private boolean hasResult;
   private long totalBytes;
+  private long resultUnpublishedBytes;
 
   // The running or the last pass.
   private Long2LongHashMap partialBytesByTopicId = new Long2LongHashMap(0);
@@ -74,10 +75,18 @@ final class PendingSizeMeter {
     return bytesByTopicId;
   }
 
-  /** Does a bounded amount of work, and returns whether the sizes have changed. */
-  boolean advanceMeasurement(long capacityBytes, long retainedBytes, boolean areSendsRefused) {
+  /** Returns about how much of the measured size has since become visible, and is backlog now. */
+  long getReleasedBytes() {
+    return Math.max(0, resultUnpublishedBytes - getUnpublishedBytes());
+  }
+
+  /**
+   * Does a bounded amount of work, and returns whether the sizes have changed. {@code
+   * isQuotaReached} says whether sends are refused or messages may be dropped.
+   */
+  boolean advanceMeasurement(long capacityBytes, long retainedBytes, boolean isQuotaReached) {
     if (timerScan == null
-        && !areSendsRefused
+        && !isQuotaReached
         && retainedBytes < (long) (capacityBytes * MIN_RETAINED_SHARE)) {
       if (hasResult) {
         bytesByTopicId = new Long2LongHashMap(0);
@@ -85,7 +94,7 @@ final class PendingSizeMeter {
       }
       return false;
     }
-    if (timerScan == null && isPassDue(capacityBytes / PASSES_PER_CAPACITY, areSendsRefused)) {
+    if (timerScan == null && isPassDue(capacityBytes / PASSES_PER_CAPACITY, isQuotaReached)) {
       timerScan = timers.scanTargets();
       partialBytesByTopicId = new Long2LongHashMap(0);
       nextHeldRow = 0;
@@ -100,6 +109,11 @@ final class PendingSizeMeter {
       if (status == ScanStatus.YIELDED) {
         context.requestPoll();
       }
+      if (timerScan.hasRepeatedBucket()) {
+        startUnpublishedBytes = resultUnpublishedBytes;
+        endPass();
+        return false;
+      }
       if (status != ScanStatus.COMPLETE) {
         return false;
       }
@@ -111,12 +125,13 @@ final class PendingSizeMeter {
     endPass();
     boolean hasChanged = !hasResult || !partialBytesByTopicId.equals(bytesByTopicId);
     hasResult = true;
+    resultUnpublishedBytes = startUnpublishedBytes;
     bytesByTopicId = partialBytesByTopicId;
     totalBytes = bytesByTopicId.values().stream().mapToLong(Long::longValue).sum();
     return hasChanged;
   }
 
-  private boolean isPassDue(long thresholdBytes, boolean areSendsRefused) {
+  private boolean isPassDue(long thresholdBytes, boolean isQuotaReached) {
     long pauseNanos = context.clock().getMonotonicNanos() - endNanos;
     long durationNanos = endNanos - startNanos;
     if (pauseNanos < SHORT_PAUSE_FACTOR * durationNanos) {
@@ -127,7 +142,7 @@ final class PendingSizeMeter {
     }
     return pauseNanos >= MIN_PERIOD_NANOS
         && (!hasResult
-            || (areSendsRefused && totalBytes > 0)
+            || (isQuotaReached && totalBytes > 0)
             || (totalBytes >= thresholdBytes && pauseNanos >= LONG_PAUSE_FACTOR * durationNanos));
   }
 
@@ -149,7 +164,10 @@ final class PendingSizeMeter {
       }
       nextHeldRow = -1;
     }
+    // The scan includes the fired timers of a bucket until all have fired, but those are backlog.
     return scan.advanceRecordScan(
+        Math.max(
+            context.dispatcher().getCommandTimestampMs(), context.log().getMajorityWallTimeMs()),
         (queueId, position, size, _, _) -> addMessage(queueId, position, size));
   }
 

@@ -67,6 +67,7 @@ final class RetentionProposer {
   private long sizeScanPublishedBytes;
   private long sizeScanCapacityBytes;
   private long headroomBytes;
+  private boolean isDropQuotaNear;
 
   private long expiryScanEndNanos;
 
@@ -101,7 +102,9 @@ final class RetentionProposer {
     if (context.log().getFormatVersion() >= FormatVersion.V3) {
       havePendingSizesChanged |=
           pendingSizes.advanceMeasurement(
-              getQuotaCapacityBytes(), diskUsage.getRetainedBytes(), quotas.hasViolations());
+              getQuotaCapacityBytes(),
+              diskUsage.getRetainedBytes(),
+              quotas.hasViolations() || isDropQuotaNear);
     }
     long nowNanos = context.clock().getMonotonicNanos();
     if (sizeScan == null && expiryScan == null && !isAwaitingRound) {
@@ -186,7 +189,7 @@ final class RetentionProposer {
               queues,
               consumers,
               meters,
-              pendingSizes.getBytesByTopicId(),
+              pendingSizes,
               pendingSizes.hasResult() ? List.of() : quotas.listPendingViolations(),
               measureSpace(sizeScanCapacityBytes),
               measureSpace(context.options().diskBudgetBytes()));
@@ -217,6 +220,7 @@ final class RetentionProposer {
 
   private void finishSizeScan(TopicSizeScan scan, long nowNanos) {
     headroomBytes = scan.getHeadroomBytes();
+    isDropQuotaNear = scan.isDropQuotaNear();
     List<QuotaViolation> violations = scan.getViolations();
     if (!quotas.isEquivalentTo(violations)) {
       violations.forEach(this::logIfNew);

@@ -103,6 +103,7 @@ final class TopicSizeScan {
   private final List<QuotaViolation> violations = new ArrayList<>();
   private final ExpiryScan.SizeCutoffs cutoffs = new ExpiryScan.SizeCutoffs();
   private long headroomBytes;
+  private boolean isDropQuotaNear;
 
   /** {@code inheritedViolations} stay in force, because no pending size is known yet. */
   TopicSizeScan(
@@ -110,18 +111,19 @@ final class TopicSizeScan {
       QueueTable queues,
       ConsumerService consumers,
       Meters meters,
-      Long2LongHashMap pendingBytesByTopicId,
+      PendingSizeMeter pendingSizes,
       List<QuotaViolation> inheritedViolations,
       Space diskSpace,
       Space budgetSpace) {
-    this.pendingBytesByTopicId = pendingBytesByTopicId;
+    pendingBytesByTopicId = pendingSizes.getBytesByTopicId();
     this.inheritedViolations = inheritedViolations;
-    totalPendingBytes =
+    long measuredPendingBytes =
         queues
             .getMetadata()
             .streamTopics()
             .mapToLong(topic -> pendingBytesByTopicId.get(topic.topicId()))
             .sum();
+    totalPendingBytes = Math.max(0, measuredPendingBytes - pendingSizes.getReleasedBytes());
     this.diskSpace = diskSpace;
     this.budgetSpace = budgetSpace;
     this.context = context;
@@ -202,6 +204,11 @@ final class TopicSizeScan {
     return headroomBytes;
   }
 
+  /** Returns whether the pending sizes decide, or soon will, what a topic drops. */
+  boolean isDropQuotaNear() {
+    return isDropQuotaNear;
+  }
+
   private static ScanStatus runStep(IndexWalk walk) {
     try {
       return walk.runStep();
@@ -230,7 +237,7 @@ final class TopicSizeScan {
 
   /** An explicit quota can only raise the limit, because a small one is meant for consumer lag. */
   private void evaluatePendingMessages(TopicMetadata topic, long totalBacklogBytes) {
-    long pendingBytes = pendingBytesByTopicId.get(topic.topicId());
+    long pendingBytes = Math.min(totalPendingBytes, pendingBytesByTopicId.get(topic.topicId()));
     long capacityBytes = diskSpace.capacityBytes();
     long otherBytes = totalBacklogBytes + totalPendingBytes - pendingBytes;
     long defaultBytes =
@@ -277,18 +284,19 @@ final class TopicSizeScan {
           Math.min(headroomBytes, config.retentionBytes() - measured.retained().getTotalBytes());
       searchCutoff(cutoffs.all(), topicId, measured.retained(), config.retentionBytes());
     }
-    // Dropping cannot be undone, so it follows the budget, which other programs' files do not
-    // change. Smaller disks count only as far as new messages need their space.
+    // Dropping cannot be undone. Other programs' files and the pending sizes, which may be out of
+    // date, therefore count only as far as the topic's new messages need their space.
     boolean isDropping = config.backlogPolicy() == BacklogPolicy.DROP;
     Quotas diskQuotas = computeQuotas(measured, diskSpace, totalBacklogBytes + totalPendingBytes);
     Quotas quotas =
-        isDropping
-            ? computeQuotas(measured, budgetSpace, totalBacklogBytes + totalPendingBytes)
-            : diskQuotas;
+        isDropping ? computeQuotas(measured, budgetSpace, totalBacklogBytes) : diskQuotas;
     long quotaBytes = quotas.backlogBytes();
     if (isDropping && config.backlogQuotaBytes() == 0) {
       quotaBytes =
           drops.updateQuota(topicId, measured.backlog(), diskQuotas.backlogBytes(), quotaBytes);
+      isDropQuotaNear |=
+          totalPendingBytes > quotaBytes / 16
+              && measured.backlog().getTotalBytes() > quotaBytes / 4 * 3;
     }
     boolean isRefused = evaluateBacklog(measured.topic(), measured.backlog(), quotaBytes);
     TopicMeasurement reserved = measured.reserved();

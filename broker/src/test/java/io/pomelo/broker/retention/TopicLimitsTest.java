@@ -7,7 +7,6 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicConfig;
@@ -274,9 +273,6 @@ class TopicLimitsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "broker-timer-burst-drops-other-topics-backlog",
-      message = "unconsumed messages")
   void firingTimersDropNothingFromAnotherTopic() {
     TopicMetadata reminders = fixture.createTopic("reminders", 1);
     TestMessage timer =

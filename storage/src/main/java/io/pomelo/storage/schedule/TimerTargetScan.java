@@ -25,6 +25,7 @@ public final class TimerTargetScan {
   private final Function<Bucket, @Nullable BucketScan> scanFactory;
   private @Nullable BucketScan scan;
   private long nextDueMs;
+  private boolean hasRepeatedBucket;
 
   /** {@code scanFactory} returns null for a bucket that is to be skipped. */
   TimerTargetScan(BucketLayout layout, Function<Bucket, @Nullable BucketScan> scanFactory) {
@@ -43,16 +44,24 @@ public final class TimerTargetScan {
             visitor.visitTimer(ScheduleEvents.getTargetQueueId(events.getAttribute(index)), dueMs));
   }
 
-  /** Like {@link #advanceScan}, but reports each timer's record. */
-  public ScanStatus advanceRecordScan(TimerSink visitor) throws IOException {
+  /** Like {@link #advanceScan}, but reports the record of each timer due after {@code timeMs}. */
+  public ScanStatus advanceRecordScan(long timeMs, TimerSink visitor) throws IOException {
     return visitEvents(
-        (events, index, _) ->
+        (events, index, dueMs) -> {
+          if (dueMs > timeMs) {
             visitor.publishMessage(
                 ScheduleEvents.getTargetQueueId(events.getAttribute(index)),
                 events.getPosition(index),
                 events.getSize(index),
                 events.getTagHash(index),
-                events.getKeyHash(index)));
+                events.getKeyHash(index));
+          }
+        });
+  }
+
+  /** Returns whether a bucket was replaced while it was read, so that its timers may repeat. */
+  public boolean hasRepeatedBucket() {
+    return hasRepeatedBucket;
   }
 
   ScanStatus visitEvents(BucketScan.Visitor visitor) throws IOException {
@@ -71,6 +80,7 @@ public final class TimerTargetScan {
           return status;
         }
         if (status == ScanStatus.COMPLETE) {
+          hasRepeatedBucket |= scan.hasLostEvents();
           nextDueMs = scan.hasLostEvents() ? scan.getBucket().getStartMs() : nextDueMs;
           scan = null;
         }
