@@ -1,7 +1,7 @@
 # A timer burst deleted another topic's backlog far below its quota
 
 - **Found by** an independent model that tested storage.
-- **Symptom:** When timers of 45% of the capacity fired, a `drop` topic at a quarter of its quota lost 98% of its backlog.
+- **Symptom:** When timers of 45% of the capacity fired, a `drop` topic at a quarter of its quota lost 98% of its backlog. See also [the refusals](bug-broker-timer-burst-refuses-other-topics.md).
 - **Cause:** [An earlier fix](bug-core-pending-timers-stop-drop-topic.md) made drops depend on the pending sizes. A fired timer counted both as pending and as backlog,
   until its bucket was drained and measured again.
 - **Fix:** The measurement omits due timers, and what has become visible since is subtracted. Pending messages no longer delete anything by themselves: as

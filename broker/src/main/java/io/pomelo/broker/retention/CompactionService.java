@@ -210,6 +210,9 @@ public final class CompactionService implements BrokerComponent {
       maintainedPosition = appliedPosition;
       startPass(startPosition, LEVELS.getFirst().copyCost(), nowMs);
     }
+    if (level == null) {
+      diskUsage.endCopy();
+    }
   }
 
   private @Nullable Level findLevel(long nowMs) {
@@ -267,6 +270,8 @@ public final class CompactionService implements BrokerComponent {
           passEndMs - passStartMs,
           store.getBoundary(),
           store.getDiskBytes());
+    } else {
+      diskUsage.endCopy();
     }
   }
 

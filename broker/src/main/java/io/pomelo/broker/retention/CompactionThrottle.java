@@ -52,6 +52,14 @@ final class CompactionThrottle implements CompactionPolicy {
 
   @Override
   public boolean shouldCopyPrefix(long boundary, LongUnaryOperator liveBytesBelow) {
+    boolean isDue = isCopyDue(boundary, liveBytesBelow);
+    if (isDue) {
+      diskUsage.beginCopy(liveBytesBelow.applyAsLong(boundary));
+    }
+    return isDue;
+  }
+
+  private boolean isCopyDue(long boundary, LongUnaryOperator liveBytesBelow) {
     batchStartNanos = context.clock().getMonotonicNanos();
     long nowMs = TimeUnit.NANOSECONDS.toMillis(batchStartNanos);
     double capacityBytes = (double) diskUsage.getCapacityBytes();
@@ -64,6 +72,7 @@ final class CompactionThrottle implements CompactionPolicy {
             nowMs);
     if (!isPostponingAllowed
         || headroomBytes <= 0
+        || diskUsage.isAheadOfCopy()
         || (double) current.liveBytes() < SMALL_COPY_SHARE * capacityBytes
         || nowMs < stallEndMs) {
       return true;
@@ -97,7 +106,7 @@ final class CompactionThrottle implements CompactionPolicy {
       long pauseNanos = (long) (pauseFactor * (double) (nowNanos - batchStartNanos));
       pauseEndNanos = nowNanos + Math.clamp(pauseNanos, 0, MAX_PAUSE_NANOS);
     }
-    if (nowNanos - pauseEndNanos < 0) {
+    if (nowNanos - pauseEndNanos < 0 && !diskUsage.isAheadOfCopy()) {
       return false;
     }
     isPausing = false;

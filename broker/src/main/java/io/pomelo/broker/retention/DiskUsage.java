@@ -33,6 +33,12 @@ public final class DiskUsage {
   private static final double THROTTLE_SHARE = 0.89;
   private static final double TRANSIENT_SEND_SHARE = 0.93;
 
+  // A copy may free nothing before its end. Bulk sends therefore reach this retained share only
+  // with
+  // its last byte, and each copied byte makes up to the given part of a byte available to them.
+  private static final double COPY_END_SHARE = 0.88;
+  private static final double MAX_SEND_BYTES_PER_COPIED_BYTE = 1.0 / 8;
+
   private static final double REPLICATION_SHARE = 0.92;
   private static final double COMPACTION_SHARE = 0.94;
 
@@ -56,6 +62,11 @@ public final class DiskUsage {
   private final long budgetBytes;
   private final GroupCapacity groupCapacity;
 
+  /** The value of {@link CompactedStore#getWrittenBytes} at which the running copy ends. */
+  private long copyEndBytes;
+
+  private double sendBytesPerCopiedByte;
+  private boolean isCopying;
   private long lastStartPosition;
   private long progressDeadlineMs = Long.MIN_VALUE;
 
@@ -115,7 +126,11 @@ public final class DiskUsage {
 
   /** Describes the disk use if sends arrive faster than checkpoints and compaction free space. */
   public @Nullable String findTransientShortage() {
-    return isFreeingSpace() && getBytesBelowShare(THROTTLE_SHARE) < 0 ? describeShortage() : null;
+    boolean isShort =
+        isCopying
+            ? isAheadOfCopy() || getBytesBelowShare(REPLICATION_SHARE) < 0
+            : isFreeingSpace() && getBytesBelowShare(THROTTLE_SHARE) < 0;
+    return isShort ? describeShortage() : null;
   }
 
   /** Returns whether a follower should pause replication. A full device pauses it anyway. */
@@ -201,6 +216,29 @@ public final class DiskUsage {
   /** Reports that compaction is copying records, or that segments have been released. */
   void recordProgress() {
     progressDeadlineMs = clock.getMonotonicMs() + MAX_PROGRESS_GAP_MS;
+  }
+
+  /** Reports that compaction will copy {@code liveBytes} of the log, possibly in several passes. */
+  void beginCopy(long liveBytes) {
+    isCopying = true;
+    copyEndBytes = compacted.getWrittenBytes() + liveBytes;
+    sendBytesPerCopiedByte =
+        Math.clamp(
+            getCopyHeadroomBytes() / Math.max(1, liveBytes), 0, MAX_SEND_BYTES_PER_COPIED_BYTE);
+  }
+
+  void endCopy() {
+    isCopying = false;
+  }
+
+  /** Returns whether the remaining space is needed for sends during the rest of the copy. */
+  boolean isAheadOfCopy() {
+    long remainingBytes = Math.max(0, copyEndBytes - compacted.getWrittenBytes());
+    return isCopying && getCopyHeadroomBytes() < (double) remainingBytes * sendBytesPerCopiedByte;
+  }
+
+  private double getCopyHeadroomBytes() {
+    return (double) getCapacityBytes() * COPY_END_SHARE - (double) getRetainedBytes();
   }
 
   private boolean isFreeingSpace() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
@@ -137,7 +136,6 @@ class SendRefusalTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "storage-backlog-copy-refuses-sends", message = "DISK_FULL")
   void stalledDropTopicAcceptsSendsBesideBacklogsOnDisksJustBelowTheBudget() {
     limitDisks(0.95);
     for (String name : List.of("orders", "payments")) {

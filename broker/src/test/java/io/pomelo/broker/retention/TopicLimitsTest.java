@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TopicLimitsTest {
@@ -272,8 +273,9 @@ class TopicLimitsTest {
     }
   }
 
-  @Test
-  void firingTimersDropNothingFromAnotherTopic() {
+  @ParameterizedTest
+  @EnumSource(BacklogPolicy.class)
+  void firingTimersDropNothingFromAnotherTopic(BacklogPolicy policy) {
     TopicMetadata reminders = fixture.createTopic("reminders", 1);
     TestMessage timer =
         newMessage(reminders, 0).withDeliverAtMs(fixture.getWallTimeMs() / 1000 * 1000 + 12_000);
@@ -282,8 +284,7 @@ class TopicLimitsTest {
     producer.send(timer.withDeliverAtMs(timer.deliverAtMs() + 999));
 
     TopicMetadata metrics =
-        fixture.createTopic(
-            "metrics", 1, TopicConfig.DEFAULT.withBacklogQuota(0, BacklogPolicy.DROP));
+        fixture.createTopic("metrics", 1, TopicConfig.DEFAULT.withBacklogQuota(0, policy));
     for (int number = 0; number < 200; number++) {
       producer.send(newMessage(metrics, number));
       fixture.advanceMs(100);

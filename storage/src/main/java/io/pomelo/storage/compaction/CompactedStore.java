@@ -58,6 +58,7 @@ public final class CompactedStore {
   private long olderCheckpointPosition;
   private long nextFileId;
   private long diskBytes;
+  private long writtenBytes;
   private long retiredDiskBytes;
   private long capturedCount;
   private long publishedCount;
@@ -121,6 +122,11 @@ public final class CompactedStore {
   /** Returns the size of the files in use. */
   public long getDiskBytes() {
     return diskBytes;
+  }
+
+  /** Returns a counter of the bytes that this store has copied, also for unfinished files. */
+  public long getWrittenBytes() {
+    return writtenBytes;
   }
 
   /** Returns the size of each file's records, by the position of its first one. */
@@ -234,6 +240,7 @@ public final class CompactedStore {
    * needs no release.
    */
   void writeFile(long fileId, long offset, ByteBuf content, Runnable onDurable) {
+    writtenBytes += content.readableBytes();
     submitWrite(
         () -> {
           try (FileHandle handle = fileSystem.open(resolveFile(fileId), OpenMode.WRITE)) {
