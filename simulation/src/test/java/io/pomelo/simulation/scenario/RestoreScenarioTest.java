@@ -44,6 +44,15 @@ class RestoreScenarioTest {
     String key = topic.listKeys().getFirst();
     ReplicaGroup group = scenario.cluster.getBrokerGroups().getFirst();
     List<Machine> machines = group.getMachines();
+    // Only the broker group has a witness, so the rollback must not undo a vote for the controller.
+    scenario
+        .cluster
+        .getControllerGroup()
+        .findLeader()
+        .flatMap(Machine::findReplicas)
+        .flatMap(replicas -> replicas.findControllerReplica())
+        .orElseThrow()
+        .transferLeadership(0, _ -> {});
     scenario.runForMs(2000);
 
     Runnable startLagging = Scenario.stopNode(machines.get(2));
