@@ -99,7 +99,7 @@ public final class AdmissionScheduler<F extends Flow> {
     if (queue.isEmpty() && hasLogMemory() && hasWindowCapacity(computeCost(body))) {
       WaitingBatch batch =
           new WaitingBatch(request, body, computeCost(body), nowNanos, timeoutNanos);
-      queue.chargeFlow(flow, admitBatch(flow, batch, nowNanos));
+      queue.recordUncontendedCost(flow, admitBatch(flow, batch, nowNanos));
     } else if (queue.hasSpace(flow, body.readableBytes(), computeCost(body))) {
       // A slice would keep the connection's whole read buffer in memory.
       ByteBuf copy = context.allocator().buffer(body.readableBytes()).writeBytes(body);

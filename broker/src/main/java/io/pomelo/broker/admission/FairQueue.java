@@ -163,6 +163,20 @@ public final class FairQueue {
     return removeFirstBatch(flow);
   }
 
+  /**
+   * Reports a batch that delayed no other. A small one leaves its flow the burst. Otherwise the
+   * busiest flow of an idle group, however light, would wait behind the bursts of all that overload
+   * it.
+   */
+  void recordUncontendedCost(Flow flow, long cost) {
+    if (cost > burstCost / 2) {
+      chargeFlow(flow, cost);
+    } else {
+      flow.longTermTime = getLongTermTime(flow) + cost;
+      virtualTime += cost;
+    }
+  }
+
   void chargeFlow(Flow flow, long cost) {
     dequeueFlow(flow);
     long startTime = getStartTime(flow);

@@ -237,6 +237,23 @@ class AdmissionSchedulerTest {
         .isLessThan(6);
   }
 
+  @Test
+  void onlyClientOfAnIdleGroupOvertakesTheClientsThatOverloadIt() {
+    for (int index = 0; index < 40; index++) {
+      light.startSends(1, "i", 8000);
+      fixture.advanceMs(20);
+    }
+    List<Client> newClients = List.of(heavy, new Client(), new Client(), new Client());
+
+    newClients.forEach(client -> client.startSends(2, "h", LARGE_BYTES));
+    light.startSends(1, "l", 1);
+    fixture.advanceMs(100);
+
+    assertThat(fixture.readBodies("orders").indexOf("l"))
+        .as("index of the light send")
+        .isEqualTo(41);
+  }
+
   /** Leaves five batches waiting behind three that the followers do not deliver. */
   private void blockHeavyClient() {
     fixture.log.setFollowerBacklogDelayMs(5000);

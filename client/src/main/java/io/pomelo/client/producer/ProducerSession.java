@@ -455,7 +455,8 @@ final class ProducerSession {
       retryPending = true;
       lastFailure = failure;
       if (failure.getErrorCode() == ErrorCode.OVERLOADED) {
-        windowLimit.recordOverload();
+        windowLimit.recordOverload(
+            window.stream().mapToLong(entry -> entry.batch.getRecordBytes()).sum());
       }
     }
   }

@@ -18,7 +18,7 @@ class SendWindowTest {
 
   @Test
   void shrinksToOneBatchUnderOverloadAndGrowsAgain() {
-    IntStream.range(0, 10).forEach(i -> window.recordOverload());
+    IntStream.range(0, 10).forEach(i -> window.recordOverload(Long.MAX_VALUE));
 
     assertThat(window.hasCapacity(0, 0)).isTrue();
     assertThat(window.hasCapacity(1, 1)).isFalse();
@@ -27,5 +27,16 @@ class SendWindowTest {
 
     assertThat(window.hasCapacity(1, 1)).isTrue();
     assertThat(window.hasCapacity(2, 2)).isFalse();
+  }
+
+  @Test
+  void overloadHalvesTheUnansweredBytesForManyBatches() {
+    window.recordOverload(4L * Batch.FULL_BYTES);
+    IntStream.range(0, 30).forEach(i -> window.recordSuccess());
+
+    assertThat(window.hasCapacity(2, 2L * Batch.FULL_BYTES)).isFalse();
+
+    IntStream.range(0, 10).forEach(i -> window.recordSuccess());
+    assertThat(window.hasCapacity(3, 3L * Batch.FULL_BYTES)).isTrue();
   }
 }
