@@ -5,21 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.producer.ProduceResponse;
+import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.timer.CancelTimersRequest;
 import io.pomelo.protocol.timer.CancelTimersRequest.Timer;
 import io.pomelo.raft.config.ReplicaOptions;
 import io.pomelo.storage.log.LogOptions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -147,6 +155,59 @@ class SendRefusalTest {
     }
 
     assertDropTopicAcceptsSends();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "broker-many-queue-backlog-fills-disk",
+      message = "disk-budget allows|less than or equal")
+  void backlogInManyQueuesLeavesOtherTopicsWritable() {
+    ClusterMetadata metadata = brokers.getBroker().getMetadata();
+    List<QueueRange> ranges = List.of(new QueueRange(0, 1, 1000, HashRange.ALL));
+    brokers
+        .getBroker()
+        .proposeMetadataUpdate(
+            metadata
+                .createTopic(1, "orders", TopicConfig.DEFAULT, ranges)
+                .getUpdateSince(metadata.getVersion()));
+    brokers.group.runFor(500);
+    TopicMetadata orders = brokers.getBroker().getMetadata().getTopic("orders");
+    RandomGenerator random = new SplittableRandom(1);
+    TestMessage[] batch = new TestMessage[100];
+    do {
+      Arrays.setAll(batch, _ -> TestMessage.of(orders, "key-" + random.nextInt(), "x".repeat(100)));
+      brokers.group.runFor(500);
+    } while (brokers.producer.sendBatch(batch).rejections().isEmpty());
+
+    brokers.sendTraffic(0.5);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "broker-cancelled-timers-fill-disk",
+      message = "disk-budget allows|less than or equal")
+  void cancelledTimersLeaveOtherTopicsWritable() {
+    TestMessage timer =
+        TestMessage.of(brokers.createTopic("reminders", TopicConfig.DEFAULT), "a", "")
+            .withDeliverAtMs(brokers.getWallTimeMs() + 1_800_000);
+    TestMessage[] batch = Collections.nCopies(500, timer).toArray(TestMessage[]::new);
+    for (int count = 0; count < BUDGET_BYTES / 64; count += batch.length) {
+      ProduceResponse response = brokers.producer.sendBatch(batch);
+      if (!response.rejections().isEmpty()) {
+        break;
+      }
+      List<Timer> handles =
+          LongStream.range(0, batch.length)
+              .map(
+                  index -> response.firstRecordPosition() + index * (MessageRecord.HEADER_SIZE + 1))
+              .mapToObj(position -> new Timer(position, timer.deliverAtMs()))
+              .toList();
+      brokers.executeRequest(
+          new RecordingConnection(), FrameType.CANCEL_TIMERS, new CancelTimersRequest(handles));
+      brokers.group.runFor(400);
+    }
+
+    brokers.sendTraffic(0.5);
   }
 
   private void limitDisks(double budgetShare) {

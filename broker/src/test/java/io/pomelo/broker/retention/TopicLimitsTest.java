@@ -7,6 +7,7 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicConfig;
@@ -290,6 +291,38 @@ class TopicLimitsTest {
       fixture.advanceMs(100);
     }
     assertThat(readNumbers(metrics).size()).as("unconsumed messages").isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "broker-replay-refuses-timers-and-transactions",
+      message = "BACKLOG_QUOTA_EXCEEDED")
+  void replayRefusesNoTimerAndNoOtherTopic() {
+    TopicMetadata orders = fixture.createTopic("orders", 1);
+    TopicMetadata clicks = fixture.createTopic("clicks", 1);
+    TestSubscription stock = new TestSubscription(fixture, orders, "stock");
+    TestMessage timer = newMessage(orders, 0).withDeliverAtMs(fixture.getWallTimeMs() + 1_800_000);
+    producer.send(Collections.nCopies(800, timer).toArray(TestMessage[]::new));
+    producer.send(Collections.nCopies(150, newMessage(clicks, 0)).toArray(TestMessage[]::new));
+    producer.send(Collections.nCopies(420, newMessage(orders, 0)).toArray(TestMessage[]::new));
+    stock.acknowledgeUpTo(420);
+    fixture.advanceMs(3000);
+
+    stock.resetToOffset(0);
+    fixture.advanceMs(7000);
+
+    producer.send(timer, newMessage(clicks, 1));
+    producer.prepare(newMessage(orders, 1));
+    // A replay that stalls must still not let the others fill the disk.
+    for (TestMessage message : List.of(timer, newMessage(clicks, 2))) {
+      while (producer
+          .sendBatch(Collections.nCopies(20, message).toArray(TestMessage[]::new))
+          .rejections()
+          .isEmpty()) {
+        fixture.advanceMs(1100);
+      }
+    }
+    producer.send(newMessage(fixture.createTopic("healthy", 1), 0));
   }
 
   private TopicMetadata createTopicWithQuota(long messageCount, BacklogPolicy policy) {
