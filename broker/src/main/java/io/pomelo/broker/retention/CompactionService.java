@@ -34,7 +34,7 @@ public final class CompactionService implements BrokerComponent {
       List.of(
           new Level(0.73, 0.80, 1),
           new Level(0.75, 0.87, 1.0 / 8),
-          new Level(0.85, 0.92, 1.0 / 64));
+          new Level(0.81, 0.92, 1.0 / 64));
 
   private static final double MIN_FREED_SHARE = 0.02;
   private static final long CHECK_INTERVAL_MS = 20;

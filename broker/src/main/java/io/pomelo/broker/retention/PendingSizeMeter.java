@@ -44,10 +44,12 @@ final class PendingSizeMeter {
   private boolean hasResult;
   private long totalBytes;
   private long resultUnpublishedBytes;
+  private long resultEventBytes;
 
   // The running or the last pass.
   private Long2LongHashMap partialBytesByTopicId = new Long2LongHashMap(0);
   private @Nullable TimerTargetScan timerScan;
+  private long partialEventBytes;
   private long nextHeldRow;
   private long startUnpublishedBytes;
   private long startNanos;
@@ -75,6 +77,11 @@ final class PendingSizeMeter {
     return bytesByTopicId;
   }
 
+  /** Returns what schedule queues take beyond the topics' sizes: history, journal and padding. */
+  long getSharedBytes() {
+    return hasResult ? Math.max(0, timers.getEventDiskBytes() - resultEventBytes) : 0;
+  }
+
   /** Returns about how much of the measured size has since become visible, and is backlog now. */
   long getReleasedBytes() {
     return Math.max(0, resultUnpublishedBytes - getUnpublishedBytes());
@@ -97,6 +104,7 @@ final class PendingSizeMeter {
     if (timerScan == null && isPassDue(capacityBytes / PASSES_PER_CAPACITY, isQuotaReached)) {
       timerScan = timers.scanTargets();
       partialBytesByTopicId = new Long2LongHashMap(0);
+      partialEventBytes = 0;
       nextHeldRow = 0;
       startUnpublishedBytes = getUnpublishedBytes();
       startNanos = context.clock().getMonotonicNanos();
@@ -126,6 +134,7 @@ final class PendingSizeMeter {
     boolean hasChanged = !hasResult || !partialBytesByTopicId.equals(bytesByTopicId);
     hasResult = true;
     resultUnpublishedBytes = startUnpublishedBytes;
+    resultEventBytes = partialEventBytes;
     bytesByTopicId = partialBytesByTopicId;
     totalBytes = bytesByTopicId.values().stream().mapToLong(Long::longValue).sum();
     return hasChanged;
@@ -156,7 +165,7 @@ final class PendingSizeMeter {
     if (nextHeldRow >= 0) {
       HeldMessageScan held = transactions.scanHeldMessages(nextHeldRow);
       while (held.nextMessage()) {
-        addMessage(held.getQueueId(), held.getPosition(), held.getSize());
+        addMessage(held.getQueueId(), held.getPosition(), held.getSize() + EntryBatch.ENTRY_BYTES);
       }
       if (!held.isComplete()) {
         nextHeldRow = held.getRow() + 1L;
@@ -168,15 +177,16 @@ final class PendingSizeMeter {
     return scan.advanceRecordScan(
         Math.max(
             context.dispatcher().getCommandTimestampMs(), context.log().getMajorityWallTimeMs()),
-        (queueId, position, size, _, _) -> addMessage(queueId, position, size));
+        (queueId, position, recordBytes, eventBytes) -> {
+          partialEventBytes += eventBytes;
+          addMessage(queueId, position, recordBytes + eventBytes);
+        });
   }
 
   private void addMessage(int queueId, long position, int size) {
     TopicMetadata topic = queues.findTopic(queueId, position);
     if (topic != null) {
-      partialBytesByTopicId.put(
-          topic.topicId(),
-          partialBytesByTopicId.get(topic.topicId()) + size + EntryBatch.ENTRY_BYTES);
+      partialBytesByTopicId.put(topic.topicId(), partialBytesByTopicId.get(topic.topicId()) + size);
     }
   }
 

@@ -6,7 +6,10 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.storage.compaction.ScanStatus;
+import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.index.IndexCursor;
+import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.queue.EntryBatch;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -185,6 +188,19 @@ final class QueueMeter implements IndexWalk {
   /** Returns the count of messages that the completed measurement includes. */
   long getMeasuredCount() {
     return queues.getIndexStore().getEndOffset(queueId) - getFirstOffset();
+  }
+
+  /**
+   * Returns the size of those messages in the queue's index files. An unwritten entry that became
+   * visible below {@code oldPosition} is expected to stay until its tail is written with padding.
+   */
+  long estimateIndexBytes(long oldPosition) {
+    QueueIndexStore indexes = queues.getIndexStore();
+    long tailBytes =
+        Math.min(getMeasuredCount(), indexes.countUnwrittenEntries(queueId))
+            * EntryBatch.ENTRY_BYTES;
+    return indexes.estimateFileBytes(queueId, getFirstOffset())
+        + (getFirstVisiblePosition() < oldPosition ? Blocks.alignUp(tailBytes) : tailBytes);
   }
 
   /** Returns the offset of the first message that the completed measurement includes. */

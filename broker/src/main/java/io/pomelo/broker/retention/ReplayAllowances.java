@@ -15,7 +15,14 @@ import java.util.TreeSet;
 final class ReplayAllowances {
   private static final int QUOTA_TO_GROWTH_RATIO = 8;
 
-  private record TopicState(long minOffsetSum, long allowedBytes, boolean isExceeded) {}
+  private record TopicState(
+      long minOffsetSum,
+      long allowedBytes,
+      boolean isExceeded,
+      long backlogBytes,
+      long replayedBytes) {}
+
+  private static final TopicState INITIAL_STATE = new TopicState(0, 0, false, 0, 0);
 
   private final Map<Integer, TopicState> statesByTopicId = new TreeMap<>();
   private final Set<Integer> inheritedTopicIds = new TreeSet<>();
@@ -32,18 +39,32 @@ final class ReplayAllowances {
    * Records a topic's measurement, and returns whether it exceeds both the quota and the allowance.
    */
   boolean evaluateBacklog(int topicId, TopicMeasurement backlog, long quotaBytes) {
-    TopicState previous = statesByTopicId.getOrDefault(topicId, new TopicState(0, 0, false));
+    TopicState previous = statesByTopicId.getOrDefault(topicId, INITIAL_STATE);
     long backlogBytes = backlog.getTotalBytes();
-    boolean startsReplay =
-        (inheritedTopicIds.remove(topicId) && backlogBytes > quotaBytes)
-            || (!previous.isExceeded() && backlog.getMinOffsetSum() < previous.minOffsetSum());
+    boolean inheritsReplay = inheritedTopicIds.remove(topicId) && backlogBytes > quotaBytes;
+    boolean startsReplay = inheritsReplay || hasRewound(previous, backlog);
+    long replayedBytes = inheritsReplay ? backlogBytes : estimateReplayedBytes(topicId, backlog);
     long allowedBytes =
         startsReplay ? backlogBytes : Math.min(previous.allowedBytes(), backlogBytes);
     boolean isExceeded =
         backlogBytes > Math.max(quotaBytes, allowedBytes + quotaBytes / QUOTA_TO_GROWTH_RATIO);
     statesByTopicId.put(
-        topicId, new TopicState(backlog.getMinOffsetSum(), allowedBytes, isExceeded));
+        topicId,
+        new TopicState(
+            backlog.getMinOffsetSum(), allowedBytes, isExceeded, backlogBytes, replayedBytes));
     return isExceeded;
+  }
+
+  /** Returns the part of {@code backlog} that a replay has added. Call it before the evaluation. */
+  long estimateReplayedBytes(int topicId, TopicMeasurement backlog) {
+    TopicState previous = statesByTopicId.getOrDefault(topicId, INITIAL_STATE);
+    long addedBytes =
+        hasRewound(previous, backlog) ? backlog.getTotalBytes() - previous.backlogBytes() : 0;
+    return Math.clamp(previous.replayedBytes() + addedBytes, 0, backlog.getTotalBytes());
+  }
+
+  private static boolean hasRewound(TopicState previous, TopicMeasurement backlog) {
+    return !previous.isExceeded() && backlog.getMinOffsetSum() < previous.minOffsetSum();
   }
 
   void removeDeletedTopics(QueueTable queues) {

@@ -16,12 +16,14 @@ final class TopicMeasurement implements IndexWalk {
   private final QueueMeter meter;
   private final IntToLongFunction minOffsets;
   private final long minPosition;
+  private final long oldPosition;
   private final int[] queueIds;
   private final List<QueuePart> parts = new ArrayList<>();
   private int queueIndex;
   private boolean isMeasuring;
   private long totalBytes;
   private long messageCount;
+  private long indexBytes;
   private long minOffsetSum;
   private long publishedBytes;
 
@@ -30,7 +32,9 @@ final class TopicMeasurement implements IndexWalk {
       int groupId,
       QueueMeter meter,
       IntToLongFunction minOffsets,
-      long minPosition) {
+      long minPosition,
+      long oldPosition) {
+    this.oldPosition = oldPosition;
     this.minPosition = minPosition;
     this.meter = meter;
     this.minOffsets = minOffsets;
@@ -62,6 +66,7 @@ final class TopicMeasurement implements IndexWalk {
               meter.getFirstVisiblePosition(),
               meter.getMeasuredBytes()));
       totalBytes += meter.getMeasuredBytes();
+      indexBytes += meter.estimateIndexBytes(oldPosition);
       messageCount += meter.getMeasuredCount();
     }
     queueIndex++;
@@ -90,6 +95,11 @@ final class TopicMeasurement implements IndexWalk {
    */
   long getPublishedBytes() {
     return publishedBytes;
+  }
+
+  /** See {@link QueueMeter#estimateIndexBytes}. */
+  long getIndexBytes() {
+    return indexBytes;
   }
 
   long getMessageCount() {

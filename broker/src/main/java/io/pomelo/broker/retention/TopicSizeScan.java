@@ -48,6 +48,13 @@ final class TopicSizeScan {
   private static final double TOTAL_PENDING_SHARE = 0.80;
 
   /**
+   * A replay takes no new space, so it lowers no other limit while all backlogs and pending
+   * messages are below this share. Beyond it, the disk needs the space that the replay keeps from
+   * expiring.
+   */
+  private static final double TOTAL_REPLAY_SHARE = 0.73;
+
+  /**
    * The default quota ignores a backlog this young while consumers read it. On a small disk, the
    * messages between two offset commits can exceed the quota, and should cause only backpressure.
    */
@@ -94,7 +101,14 @@ final class TopicSizeScan {
   private final ReplayAllowances replays;
   private final DropAllowances drops;
   private final Long2LongHashMap pendingBytesByTopicId;
+  private final long measuredPendingBytes;
+
+  /** Omits what has become visible since, and adds what belongs to no single topic. */
   private final long totalPendingBytes;
+
+  /** A message that became visible below it is not young. */
+  private final long oldPosition;
+
   private final List<QuotaViolation> inheritedViolations;
   private final Space diskSpace;
   private final Space budgetSpace;
@@ -117,19 +131,25 @@ final class TopicSizeScan {
       Space budgetSpace) {
     pendingBytesByTopicId = pendingSizes.getBytesByTopicId();
     this.inheritedViolations = inheritedViolations;
-    long measuredPendingBytes =
+    measuredPendingBytes =
         queues
             .getMetadata()
             .streamTopics()
             .mapToLong(topic -> pendingBytesByTopicId.get(topic.topicId()))
             .sum();
-    totalPendingBytes = Math.max(0, measuredPendingBytes - pendingSizes.getReleasedBytes());
+    totalPendingBytes =
+        Math.max(0, measuredPendingBytes - pendingSizes.getReleasedBytes())
+            + pendingSizes.getSharedBytes();
     this.diskSpace = diskSpace;
     this.budgetSpace = budgetSpace;
     this.context = context;
     this.queues = queues;
     this.consumers = consumers;
     headroomBytes = diskSpace.capacityBytes();
+    oldPosition =
+        queues
+            .getTimeline()
+            .findPositionByTime(context.dispatcher().getCommandTimestampMs() - YOUNG_BACKLOG_MS);
     replays = meters.replays();
     replays.removeDeletedTopics(queues);
     drops = meters.drops();
@@ -144,11 +164,14 @@ final class TopicSizeScan {
               context.groupId(),
               meters.backlog(),
               queueId -> Math.max(0, consumers.getLowestUnacknowledgedOffset(queueId)),
-              0);
+              0,
+              oldPosition);
       walks.add(backlog);
       TopicMeasurement retained = null;
       if (topic.config().retentionBytes() > 0) {
-        retained = new TopicMeasurement(topic, context.groupId(), meters.retained(), _ -> 0, 0);
+        retained =
+            new TopicMeasurement(
+                topic, context.groupId(), meters.retained(), _ -> 0, 0, oldPosition);
         walks.add(retained);
       }
       TopicMeasurement reserved = null;
@@ -161,7 +184,8 @@ final class TopicSizeScan {
                 context.groupId(),
                 meters.reserved(),
                 _ -> 0,
-                queues.getTimeline().findPositionByTime(startMs));
+                queues.getTimeline().findPositionByTime(startMs),
+                oldPosition);
         walks.add(reserved);
       }
       unevaluatedTopics.add(new MeasuredTopic(topic, backlog, retained, reserved));
@@ -225,19 +249,38 @@ final class TopicSizeScan {
         unevaluatedTopics.stream()
             .mapToLong(measured -> estimateDiskBytes(measured.backlog()))
             .sum();
+    long totalReplayedBytes =
+        unevaluatedTopics.stream().mapToLong(this::estimateReplayedBytes).sum();
+    boolean areReplaysExempt =
+        totalBacklogBytes + totalPendingBytes
+            < (long) (diskSpace.capacityBytes() * TOTAL_REPLAY_SHARE);
     for (MeasuredTopic measured : unevaluatedTopics) {
       int violationCount = violations.size();
-      evaluateTopic(measured, totalBacklogBytes);
+      long otherReplayedBytes = totalReplayedBytes - estimateReplayedBytes(measured);
+      evaluateTopic(
+          measured,
+          totalBacklogBytes - (areReplaysExempt ? otherReplayedBytes : 0),
+          totalBacklogBytes - otherReplayedBytes);
       if (violations.size() == violationCount) {
-        evaluatePendingMessages(measured.topic(), totalBacklogBytes);
+        evaluatePendingMessages(
+            measured.topic(), totalBacklogBytes - (areReplaysExempt ? totalReplayedBytes : 0));
       }
     }
     unevaluatedTopics.clear();
   }
 
+  private long estimateReplayedBytes(MeasuredTopic measured) {
+    TopicMeasurement backlog = measured.backlog();
+    double recordBytes =
+        (double) replays.estimateReplayedBytes(measured.topic().topicId(), backlog);
+    return (long) (recordBytes / Math.max(1, backlog.getTotalBytes()) * estimateDiskBytes(backlog));
+  }
+
   /** An explicit quota can only raise the limit, because a small one is meant for consumer lag. */
   private void evaluatePendingMessages(TopicMetadata topic, long totalBacklogBytes) {
-    long pendingBytes = Math.min(totalPendingBytes, pendingBytesByTopicId.get(topic.topicId()));
+    double topicShare =
+        (double) pendingBytesByTopicId.get(topic.topicId()) / Math.max(1, measuredPendingBytes);
+    long pendingBytes = (long) (topicShare * totalPendingBytes);
     long capacityBytes = diskSpace.capacityBytes();
     long otherBytes = totalBacklogBytes + totalPendingBytes - pendingBytes;
     long defaultBytes =
@@ -270,13 +313,16 @@ final class TopicSizeScan {
 
   /** Includes each message's index entry, and its copy in the journal, whose size is bounded. */
   private long estimateDiskBytes(TopicMeasurement measurement) {
-    long indexBytes = measurement.getMessageCount() * EntryBatch.ENTRY_BYTES;
+    long entryBytes = measurement.getMessageCount() * EntryBatch.ENTRY_BYTES;
     long maxJournalBytes =
         QueueLimits.computeMaxJournalBytes(context.options().getIndexMemoryBytes());
-    return measurement.getTotalBytes() + indexBytes + Math.min(indexBytes, maxJournalBytes);
+    return measurement.getTotalBytes()
+        + measurement.getIndexBytes()
+        + Math.min(entryBytes, maxJournalBytes);
   }
 
-  private void evaluateTopic(MeasuredTopic measured, long totalBacklogBytes) {
+  private void evaluateTopic(
+      MeasuredTopic measured, long totalBacklogBytes, long unreplayedBacklogBytes) {
     int topicId = measured.topic().topicId();
     TopicConfig config = measured.topic().config();
     if (measured.retained() != null) {
@@ -284,12 +330,12 @@ final class TopicSizeScan {
           Math.min(headroomBytes, config.retentionBytes() - measured.retained().getTotalBytes());
       searchCutoff(cutoffs.all(), topicId, measured.retained(), config.retentionBytes());
     }
-    // Dropping cannot be undone. Other programs' files and the pending sizes, which may be out of
-    // date, therefore count only as far as the topic's new messages need their space.
+    // Dropping cannot be undone. Other programs' files, replays and the pending sizes, which may be
+    // out of date, therefore count only as far as the topic's new messages need their space.
     boolean isDropping = config.backlogPolicy() == BacklogPolicy.DROP;
     Quotas diskQuotas = computeQuotas(measured, diskSpace, totalBacklogBytes + totalPendingBytes);
     Quotas quotas =
-        isDropping ? computeQuotas(measured, budgetSpace, totalBacklogBytes) : diskQuotas;
+        isDropping ? computeQuotas(measured, budgetSpace, unreplayedBacklogBytes) : diskQuotas;
     long quotaBytes = quotas.backlogBytes();
     if (isDropping && config.backlogQuotaBytes() == 0) {
       quotaBytes =
@@ -425,8 +471,7 @@ final class TopicSizeScan {
   }
 
   private boolean isYoung(TopicMeasurement.QueuePart part) {
-    long oldTimeMs = context.dispatcher().getCommandTimestampMs() - YOUNG_BACKLOG_MS;
-    return part.firstVisiblePosition() >= queues.getTimeline().findPositionByTime(oldTimeMs);
+    return part.firstVisiblePosition() >= oldPosition;
   }
 
   private void searchCutoff(

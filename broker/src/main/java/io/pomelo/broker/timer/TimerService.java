@@ -179,6 +179,10 @@ public final class TimerService implements BrokerComponent {
     return store.getDiskBytes();
   }
 
+  public long getEventDiskBytes() {
+    return store.getEventDiskBytes();
+  }
+
   public long getRetiredDiskBytes() {
     return store.getRetiredDiskBytes();
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
@@ -158,9 +157,6 @@ class SendRefusalTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "broker-many-queue-backlog-fills-disk",
-      message = "disk-budget allows|less than or equal")
   void backlogInManyQueuesLeavesOtherTopicsWritable() {
     ClusterMetadata metadata = brokers.getBroker().getMetadata();
     List<QueueRange> ranges = List.of(new QueueRange(0, 1, 1000, HashRange.ALL));
@@ -183,9 +179,6 @@ class SendRefusalTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "broker-cancelled-timers-fill-disk",
-      message = "disk-budget allows|less than or equal")
   void cancelledTimersLeaveOtherTopicsWritable() {
     TestMessage timer =
         TestMessage.of(brokers.createTopic("reminders", TopicConfig.DEFAULT), "a", "")

@@ -214,6 +214,16 @@ public final class QueueIndexStore {
     return queues.getDiskBytes();
   }
 
+  /** See {@link QueueStore#estimateFileBytes}. */
+  public long estimateFileBytes(int queueId, long offset) {
+    return queues.estimateFileBytes(QueueIds.getRow(queueId), toStoredOffset(queueId, offset));
+  }
+
+  /** See {@link QueueStore#countUnwrittenEntries}. */
+  public long countUnwrittenEntries(int queueId) {
+    return queues.countUnwrittenEntries(QueueIds.getRow(queueId));
+  }
+
   public long getRetiredDiskBytes() {
     return queues.getRetiredDiskBytes();
   }

@@ -118,6 +118,26 @@ public final class QueueStore {
     return catalog.getDiskBytes();
   }
 
+  /**
+   * Returns the share of a queue's files, with their padding, of the entries from {@code offset}.
+   */
+  public long estimateFileBytes(int queueId, long offset) {
+    long byteCount = 0;
+    for (QueueFile file : catalog.getFiles(queueId).reversed()) {
+      if (file.endOffset() <= offset) {
+        break;
+      }
+      long entryCount = Math.max(1, file.endOffset() - file.firstOffset());
+      byteCount += file.getLength() * Math.min(entryCount, file.endOffset() - offset) / entryCount;
+    }
+    return byteCount;
+  }
+
+  /** Returns the count of a queue's newest entries that are in none of its files yet. */
+  public long countUnwrittenEntries(int queueId) {
+    return getEndOffset(queueId) - catalog.getUnwrittenOffset(queueId);
+  }
+
   /** Returns the size of the files that await deletion. */
   public long getRetiredDiskBytes() {
     return catalog.getTotalRetiredBytes() - deleter.getTotalDeletedBytes();

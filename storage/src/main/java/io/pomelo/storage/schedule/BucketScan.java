@@ -21,6 +21,9 @@ final class BucketScan {
   @FunctionalInterface
   interface Visitor {
     void visitTimer(EntryBatch events, int index, long dueMs);
+
+    /** Receives each timer that is cancelled, or whose queue is deleted. */
+    default void visitDeadTimer(EntryBatch events, int index) {}
   }
 
   /**
@@ -152,6 +155,8 @@ final class BucketScan {
       } else if (isQueuePresent.test(ScheduleEvents.getTargetQueueId(attribute), position)
           && !cancellations.isCancelled(position, dueMs)) {
         visitor.visitTimer(batch, i, dueMs);
+      } else {
+        visitor.visitDeadTimer(batch, i);
       }
     }
   }

@@ -193,6 +193,11 @@ public final class ScheduleStore {
     return queues.getDiskBytes() + bodies.getDiskBytes();
   }
 
+  /** Returns the size of the schedule queues and their journal. */
+  public long getEventDiskBytes() {
+    return queues.getDiskBytes();
+  }
+
   public long getRetiredDiskBytes() {
     return queues.getRetiredDiskBytes();
   }

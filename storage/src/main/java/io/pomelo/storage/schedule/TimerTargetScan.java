@@ -2,6 +2,7 @@ package io.pomelo.storage.schedule;
 
 import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.compaction.ScanStatus;
+import io.pomelo.storage.queue.EntryBatch;
 import java.io.IOException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,12 @@ public final class TimerTargetScan {
   @FunctionalInterface
   public interface Visitor {
     void visitTimer(int targetQueueId, long dueMs);
+  }
+
+  /** Receives the disk space of the timer whose record is, or was, at {@code position}. */
+  @FunctionalInterface
+  public interface SizeVisitor {
+    void visitSize(int targetQueueId, long position, int recordBytes, int eventBytes);
   }
 
   /** Skipping a bucket costs as much as this many events. */
@@ -44,17 +51,28 @@ public final class TimerTargetScan {
             visitor.visitTimer(ScheduleEvents.getTargetQueueId(events.getAttribute(index)), dueMs));
   }
 
-  /** Like {@link #advanceScan}, but reports the record of each timer due after {@code timeMs}. */
-  public ScanStatus advanceRecordScan(long timeMs, TimerSink visitor) throws IOException {
+  /**
+   * Like {@link #advanceScan}, but reports the disk space of each live timer that is due after
+   * {@code timeMs}, and of the events that a dead one keeps.
+   */
+  public ScanStatus advanceRecordScan(long timeMs, SizeVisitor visitor) throws IOException {
     return visitEvents(
-        (events, index, dueMs) -> {
-          if (dueMs > timeMs) {
-            visitor.publishMessage(
-                ScheduleEvents.getTargetQueueId(events.getAttribute(index)),
-                events.getPosition(index),
-                events.getSize(index),
-                events.getTagHash(index),
-                events.getKeyHash(index));
+        new BucketScan.Visitor() {
+          @Override
+          public void visitTimer(EntryBatch events, int index, long dueMs) {
+            if (dueMs > timeMs) {
+              reportSize(events, index, events.getSize(index), EntryBatch.ENTRY_BYTES);
+            }
+          }
+
+          @Override
+          public void visitDeadTimer(EntryBatch events, int index) {
+            reportSize(events, index, 0, 2 * EntryBatch.ENTRY_BYTES);
+          }
+
+          private void reportSize(EntryBatch events, int index, int recordBytes, int eventBytes) {
+            int queueId = ScheduleEvents.getTargetQueueId(events.getAttribute(index));
+            visitor.visitSize(queueId, events.getPosition(index), recordBytes, eventBytes);
           }
         });
   }
