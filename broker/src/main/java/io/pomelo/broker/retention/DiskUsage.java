@@ -255,7 +255,9 @@ public final class DiskUsage {
   }
 
   private long computeCapacityBytes(long usedBytes) {
-    return computeCapacityBytes(usedBytes, log.getUsableDiskBytes());
+    // Segments that await reuse or deletion are free, unless writes already lack space.
+    return computeCapacityBytes(
+        usedBytes, log.getUsableDiskBytes() == 0 ? 0 : log.getAvailableDiskBytes());
   }
 
   private long computeCapacityBytes(long usedBytes, long freeBytes) {
