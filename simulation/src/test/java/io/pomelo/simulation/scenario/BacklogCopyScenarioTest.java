@@ -43,7 +43,7 @@ class BacklogCopyScenarioTest {
     scenario.workload.stopSending();
     scenario.awaitResult(
         new ScriptedClient(scenario).client.newConsumer("bulk").topics("bulk").startAsync(_ -> {}));
-    for (long sentBytes = 0; sentBytes < BUDGET_BYTES * 45 / 100; sentBytes += 32 * BODY.length) {
+    for (long sentBytes = 0; sentBytes < BUDGET_BYTES * 45 / 100; sentBytes += 32L * BODY.length) {
       stalled.sendMessages(Collections.nCopies(32, Message.builder("stalled").body(BODY).build()));
     }
     scenario
