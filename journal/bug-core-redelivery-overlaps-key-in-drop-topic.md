@@ -11,3 +11,6 @@
   (`SplitResetScenarioTest#redeliveryChangesNothingIfACallDoesNotReturn`, seen failing before).
 - **Cost:** Once its group has a retry topic, an ordered consumer looks up one more queue for each task.
 - **Remaining:** Two members that own one of the queues each, and `orderedByQueue()`. `#redeliveredCopyOverlapsNoCallOfAnotherMember` is expected to fail.
+- **Failed attempt:** A member handled only the copies whose key's queue it owned, and [passed the retry queue on](../experiments/key-exclusion/README.md)
+  for the others. That test and 30 simulator seeds with growth passed. But a queue cannot move during a call, so one call of 20 s delayed the copies of
+  two of three other keys until its end. A hung call must block only its own key.

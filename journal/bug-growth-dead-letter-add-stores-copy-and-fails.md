@@ -10,4 +10,5 @@
   unless an attempt to acknowledge may have taken effect; its error then names the copy. `#deadLetterThatIsRefusedAfterItsCheckIsNotListed` failed
   without this with "Expecting empty but was".
 - **Remaining:** The command is still refused at the limit, and names the message to resolve first. A consumer of the dead-letter topic receives the
-  discarded copy. By reading, the same race repeats a copy of `redeliver` or `--republish`, which cannot be withdrawn.
+  discarded copy. By reading, `redeliver` and `--republish` have the same race if a second operator, or the broker group's memory, takes the last
+  range meanwhile. Their copy cannot be withdrawn, and acknowledging first could lose it, so their error says that a delivered letter may still be listed.
