@@ -90,6 +90,23 @@ class SplitTransactionScenarioTest {
   }
 
   @Test
+  void sendAfterACommitFollowsItAcrossAMoveInATopicWithCommitOrder() {
+    scenario.awaitResult(
+        split.admin.alterTopicAsync(
+            NAME, TopicSettings.NONE.withTransactionOrder(TransactionOrder.COMMIT)));
+    split.startConsumer(ConsumerBuilder::ordered);
+    Transaction transaction = split.prepareTransaction("1");
+    split.sealQueue(/* isMove= */ true);
+    split.failingBodies.add("1");
+    scenario.awaitResult(transaction.commitAsync());
+    split.sendBodies("2");
+
+    assertThat(split.collectBodies()).isEmpty();
+    split.failingBodies.clear();
+    assertThat(split.collectBodies()).containsExactly("1", "2");
+  }
+
+  @Test
   void handledMessagesBehindAWaitingOneDoNotExhaustTheQuota() {
     scenario.awaitResult(
         split.admin.alterTopicAsync(NAME, TopicSettings.NONE.withBacklogQuotaBytes(1 << 20)));
