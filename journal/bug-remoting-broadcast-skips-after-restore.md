@@ -1,12 +1,13 @@
-# A running broadcast consumer skipped messages after a restore (partly fixed)
+# A consumer with its own offsets skipped messages after a restore
 
 - **Found by:** The design of [rollback detection](rollback-witnesses.md), which listed it as undetectable.
 - **Symptom:** If the restored queue had reached the consumer's offset again, the new messages below that offset never arrived.
-- **Cause:** A pull carries only an offset, and a broadcast group stores none that the node could compare.
-- **Fix:** At a connection's first pull, the node asks a push consumer when it last finished a message of the queue. If that precedes the restore,
-  the consumer moves to the first message since. A clustering lite-pull consumer whose subscription the restore has lost starts at 0.
-- **Test:** `RestoreTest#survivingConsumersSkipNothing`, with its consumer `lateBroadcast`.
-- **Open:** A broadcast consumer that restarts, uses lite-pull, or finishes a buffered message after the restore; and an application that stores its own
-  offsets. Their requests and reports equal those of a consumer which has read the new messages. [remoting-recreated-topic-skipped](bug-remoting-recreated-topic-skipped.md)
-  has the same remainder, and its test.
-- **Cost:** One request for each connection and topic.
+- **Cause:** A pull carries only an offset, and the restored queue repeated those of the lost messages.
+- **Fix:** The first command after a restore records each queue's end, and raises the [base of Remoting offsets](bug-remoting-recreated-topic-skipped.md).
+  The base derives from the record ids, so two restores of one backup get different ones. A pull with an earlier base continues at its own message, but
+  at most at the recorded end.
+- **Tests:** `RestoreTest#consumerWithItsOwnOffsetsSkipsAndRepeatsNothing`, which failed without the fix, and `#survivingConsumersSkipNothing`.
+- **Earlier attempt:** The node asks a running push consumer when it last finished a message. That misses every other consumer, and remains for lower format versions.
+- **Cost:** Each restore changes the Remoting offsets of all messages, to 15 or 16 digits. Eight bytes for each queue and each of the last four restores.
+- **Remaining cases, by reading:** A backup with a format version below 3 gets no base. If a restore replaces the history of an earlier restore with a
+  *newer* backup of the original one, a consumer of the replaced history misses the messages between the two backups.

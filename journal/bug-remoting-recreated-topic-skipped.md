@@ -2,20 +2,17 @@
 
 - **Found by:** An independent model that tested the Remoting connector.
 - **Symptom:** The new topic's first messages never arrived.
-- **Cause:** Clients name a queue by topic name and number. An offset beyond the end was moved to the end, and any other was accepted.
-- **Fix:** An invalid offset moves to the start. `ClientPositions` notices a replaced queue on each connection, and the leader refuses a push
-  consumer's commit in an unstarted queue.
-- **Test:** `OffsetSequenceTest#offsetOfADeletedTopicIsNotUsedInItsReplacement`, `SelfAssignmentTest#unstartedQueueRefusesAPushConsumersOffset`.
-- **Elsewhere:** A topic that returns to a broker group takes the same path.
-- **Cost:** One entry for each connection and queue. The leader's part needs format version 3.
-- **After a reconnection, lite-pull:** A commit from a connection that has neither queried, sought nor read from 0 is marked as unverified, and a queue
-  without a start refuses it (`OffsetSequenceTest#offsetOfADeletedTopicIsNotUsedAfterAReconnection`). The cost: a new group's consumer that seeks, and
-  reconnects before its first commit, starts at 0.
-- **After a reconnection, broadcast push:** The node asks when the consumer last finished a message of the queue. If that precedes all of the queue's
-  messages by 1.5 s, it moves to 0 (`NewTopicBroadcastTest#reconnectedConsumerStartsAgainOnlyInAReplacedTopic`). Without these fixes, that test already fails at the
-  consumer's start. The fix costs one request for each connection and topic.
-- **Open:** A broadcast consumer that restarts, or uses lite-pull, is not noticed if the new queue is already longer than its offset.
-  `LocalFileOffsetStore` keeps only topic, broker, number and offset, and a restart renews all times that the client reports. Only offsets that never
-  repeat under one name would help, which needs the end of each deleted queue. That was not tried. By reading, a lite-pull commit that precedes its
-  connection's first heartbeat and pull also still counts.
-- **Test of the open case:** `OffsetSequenceTest#restartedBroadcastConsumerDoesNotUseTheOffsetOfADeletedTopic` is expected to fail.
+- **Cause:** Clients name a queue by topic name and number, and the new queue repeated the old one's offsets.
+- **Fix:** The offsets that Remoting clients see never repeat under one name. When a topic loses its last queue in a broker group, `OffsetEpochTable` gives its
+  name a base above every removed queue's end. The adapter adds it to all offsets, so an old one lies below the queue's start, where pulls already continue
+  at the first message. A clustering push consumer returns to its group's offset. Native offsets and the stored indexes are unchanged.
+- **Tests:** `StoredOffsetTest`, with a restarted broadcast consumer, a pull consumer and a lite-pull seek, and
+  `OffsetSequenceTest#restartedBroadcastConsumerDoesNotUseTheOffsetOfADeletedTopic`. All failed without the fix.
+- **Elsewhere:** A topic that returns to a broker group takes the same path, and so does a [restore](bug-remoting-broadcast-skips-after-restore.md).
+- **Earlier attempts:** `ClientPositions` notices a replaced queue on one connection, and a reconnected broadcast consumer is asked when it last finished a
+  message. Neither recognizes a restarted consumer; both remain for lower format versions. Refusing a lite-pull commit that follows no start
+  [rewound other consumers](bug-remoting-pull-consumer-commit-rewinds-to-zero.md), and was removed.
+- **Cost:** Format version 3. In such a topic, Remoting and native offsets differ by a multiple of 10,000,000, and each delivered message is copied once more.
+  A node asks the leader for each topic's base once. `DefaultLitePullConsumerImpl.seek` refuses an offset below the queue's minimum, so pull consumers
+  get a minimum without the base, and their `maxOffset - minOffset` is not the message count.
+- **Remaining case:** A name that was deleted below format version 3, or before the broker group's 1,024 most recently deleted names, starts at 0 again.

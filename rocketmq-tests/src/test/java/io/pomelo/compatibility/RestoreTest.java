@@ -6,7 +6,6 @@ import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.TopicSettings;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
@@ -51,7 +50,6 @@ class RestoreTest extends Scenario {
 
   @Test
   @SuppressWarnings("deprecation")
-  @ExpectedFailure(bug = "remoting-broadcast-skips-after-restore", message = "after a lost offset")
   void consumerWithItsOwnOffsetsSkipsAndRepeatsNothing() throws Exception {
     List<String> saved = sendBodies("saved", 3);
     copyCluster();

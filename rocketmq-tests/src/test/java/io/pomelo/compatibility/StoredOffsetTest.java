@@ -6,7 +6,6 @@ import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.TopicSettings;
-import io.pomelo.protocol.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.rocketmq.client.consumer.DefaultLitePullConsumer;
@@ -35,7 +34,6 @@ class StoredOffsetTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-recreated-topic-skipped", message = "messages of the new topic")
   void restartedBroadcastConsumerReceivesAllNewMessages() throws Exception {
     DefaultMQPushConsumer first = createRestartableConsumer();
     awaitBodies(consumeConcurrently(first), oldBodies);
@@ -49,7 +47,6 @@ class StoredOffsetTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-recreated-topic-skipped", message = "messages of the new topic")
   void pullConsumerReceivesAllMessagesOfEachNewTopic() throws Exception {
     DefaultMQPullConsumer consumer = startPullConsumer(group);
     long storedOffset = oldBodies.size();
@@ -71,7 +68,6 @@ class StoredOffsetTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-recreated-topic-skipped", message = "messages of the new topic")
   void litePullConsumerThatSeeksToItsStoredOffsetReceivesAllNewMessages() throws Exception {
     List<String> bodies = recreateTopic("new", 5);
     DefaultLitePullConsumer consumer = new DefaultLitePullConsumer(group);

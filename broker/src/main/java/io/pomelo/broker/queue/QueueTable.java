@@ -12,6 +12,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.OffsetEpoch;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.memory.MemoryUse;
@@ -34,6 +35,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -62,6 +64,7 @@ public final class QueueTable implements BrokerComponent {
   private final QueueSeals seals;
   private final GroupExclusion exclusion;
   private final MetadataConfirmation confirmation;
+  private final OffsetEpochTable offsetEpochs;
   private final List<QueueListener> listeners = new ArrayList<>();
   private final List<Consumer<TopicMetadata>> deletionListeners = new ArrayList<>();
   private final Int2ObjectHashMap<TopicMetadata> topicsById = new Int2ObjectHashMap<>();
@@ -94,6 +97,8 @@ public final class QueueTable implements BrokerComponent {
     seals = new QueueSeals(indexStore);
     exclusion = new GroupExclusion(context, checkpoint);
     confirmation = new MetadataConfirmation(context, checkpoint);
+    offsetEpochs = new OffsetEpochTable(checkpoint);
+    context.recordIds().addRestoreListener(this::beginOffsetEpoch);
     context
         .memory()
         .registerRecount(MemoryUse.QUEUES, () -> streamQueueIds().count() * MemoryUse.QUEUE_BYTES);
@@ -112,6 +117,21 @@ public final class QueueTable implements BrokerComponent {
     dispatcher.registerCommandHandler(CommandType.UPDATE_METADATA, this::applyMetadataUpdate);
     dispatcher.registerRequestHandler(
         FrameType.GET_METADATA, GetMetadataRequest::decode, this::handleGetMetadata);
+  }
+
+  private void beginOffsetEpoch(long firstRecordId) {
+    if (context.log().getFormatVersion() >= FormatVersion.V3) {
+      long[] endOffsets = new long[rowLimit];
+      streamQueueIds().forEach(id -> endOffsets[QueueIds.getRow(id)] = indexStore.getEndOffset(id));
+      offsetEpochs.recordRestore(firstRecordId, dispatcher.getCommandPosition(), endOffsets);
+    }
+  }
+
+  /** Returns the epochs of an existing queue, oldest first. */
+  public List<OffsetEpoch> listOffsetEpochs(int queueId) {
+    int row = QueueIds.getRow(queueId);
+    return offsetEpochs.listEpochs(
+        Objects.requireNonNull(topics[row]).name(), row, openedPositions[row]);
   }
 
   /** A command without a body excludes the group. */
@@ -380,6 +400,7 @@ public final class QueueTable implements BrokerComponent {
   public void captureCheckpoint(CheckpointBuilder builder) {
     capturedMetadataVersion = metadata.getVersion();
     indexStore.captureCheckpoint(builder);
+    offsetEpochs.captureCheckpoint(builder);
     builder.addSnapshotSection(SECTION, takeSnapshot());
   }
 
@@ -451,6 +472,7 @@ public final class QueueTable implements BrokerComponent {
           deleteQueues(topic);
         }
       }
+      offsetEpochs.evictDeletedNames(next);
     }
     List<TopicMetadata> changedTopics = next.listTopicsChangedAfter(previous.getVersion());
     // The same update may give a removed queue's row to another topic.
@@ -481,8 +503,19 @@ public final class QueueTable implements BrokerComponent {
         }
       }
     }
+    if (!hasKeptRange && previous != null) {
+      endOffsetEpoch(previous);
+    }
     if (!hasKeptRange && !ranges.isEmpty()) {
       seals.beginInheritance(topic, ranges.getFirst());
+    }
+  }
+
+  /** The next queues under the topic's name reuse the numbers of those that were just removed. */
+  private void endOffsetEpoch(TopicMetadata topic) {
+    if (context.log().getFormatVersion() >= FormatVersion.V3
+        && !topic.listRanges(context.groupId()).isEmpty()) {
+      offsetEpochs.raiseBase(topic.name());
     }
   }
 
@@ -526,6 +559,7 @@ public final class QueueTable implements BrokerComponent {
     topicsById.remove(topic.topicId());
     context.memory().addBytes(MemoryUse.METADATA, -computeMetadataBytes(topic));
     topic.listQueues(context.groupId()).forEach(queue -> deleteQueue(queue.queueId()));
+    endOffsetEpoch(topic);
     seals.removeTopic(topic.topicId());
     listeners.forEach(listener -> listener.onTopicDeleted(topic));
     deletionListeners.forEach(listener -> listener.accept(topic));
@@ -538,6 +572,9 @@ public final class QueueTable implements BrokerComponent {
       topics[row] = null;
       visibleEndPositions[row] = 0;
       openedPositions[row] = 0;
+      if (context.log().getFormatVersion() >= FormatVersion.V3) {
+        offsetEpochs.recordEndOffset(indexStore.getEndOffset(queueId));
+      }
       indexStore.deleteQueue(queueId);
       seals.removeQueue(queueId);
     }

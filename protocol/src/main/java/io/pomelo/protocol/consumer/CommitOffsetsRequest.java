@@ -16,8 +16,8 @@ import java.util.List;
  * ignored until one confirms the new watermark. From format version 3, each client has to.
  *
  * @param sources the source of the commit with the same index; empty from release 0.2.0 and earlier
- * @param unverifiedIndexes the commits whose offset may belong to an earlier queue of the same
- *     name. A queue without a start refuses them; ignored below format version 3
+ * @param unverifiedIndexes the commits that a client has sent by itself, so that their offsets may
+ *     predate a reset; ignored below format version 3
  */
 public record CommitOffsetsRequest(
     String consumerGroup,

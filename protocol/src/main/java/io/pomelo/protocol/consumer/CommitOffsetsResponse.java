@@ -10,16 +10,21 @@ import java.util.List;
  *
  * @param resetCommits the commits that were ignored because an operator has changed the queue's
  *     progress, each with the offset at which its consumer must start again
+ * @param ignoredIndexes the indexes of the other commits that had no effect; empty from release
+ *     0.2.0 and earlier
  */
-public record CommitOffsetsResponse(List<CommitOffsetsRequest.OffsetCommit> resetCommits)
+public record CommitOffsetsResponse(
+    List<CommitOffsetsRequest.OffsetCommit> resetCommits, List<Integer> ignoredIndexes)
     implements Encodable {
   public static CommitOffsetsResponse decode(ByteBuf source) {
     return new CommitOffsetsResponse(
-        Wire.readList(source, CommitOffsetsRequest.OffsetCommit::decode));
+        Wire.readList(source, CommitOffsetsRequest.OffsetCommit::decode),
+        source.isReadable() ? Wire.readList(source, Wire::readVarInt) : List.of());
   }
 
   @Override
   public void encode(ByteBuf target) {
     Wire.writeList(target, resetCommits);
+    Wire.writeList(target, ignoredIndexes, Wire::writeVarInt);
   }
 }

@@ -3,6 +3,7 @@ package io.pomelo.protocol.consumer;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import java.util.List;
 
 /**
  * The response to a {@link GetOffsetsRequest}.
@@ -14,6 +15,7 @@ import io.pomelo.protocol.Wire;
  * @param requiresConfirmation whether a client's commits count only after it has confirmed its
  *     start
  * @param awaitsHandover whether the queue has a lock, but no completed handover
+ * @param epochs oldest first; empty from release 0.2.0 and earlier
  */
 public record GetOffsetsResponse(
     QueueDescription offsets,
@@ -21,7 +23,8 @@ public record GetOffsetsResponse(
     long restoreGeneration,
     long subscribedAtMs,
     boolean requiresConfirmation,
-    boolean awaitsHandover)
+    boolean awaitsHandover,
+    List<OffsetEpoch> epochs)
     implements Encodable {
   public static GetOffsetsResponse decode(ByteBuf source) {
     return new GetOffsetsResponse(
@@ -30,7 +33,28 @@ public record GetOffsetsResponse(
         source.isReadable() ? Wire.readVarLong(source) : 0,
         source.isReadable() ? Wire.readVarLong(source) : 0,
         source.isReadable() && source.readBoolean(),
-        source.isReadable() && source.readBoolean());
+        source.isReadable() && source.readBoolean(),
+        source.isReadable() ? Wire.readList(source, OffsetEpoch::decode) : List.of());
+  }
+
+  public long getOffsetBase() {
+    return epochs.isEmpty() ? 0 : epochs.get(epochs.size() - 1).base();
+  }
+
+  /**
+   * Returns the first offset that a consumer has not read if it is at {@code clientOffset} of any
+   * epoch. The messages beyond an earlier epoch's end were lost, and others have their offsets.
+   */
+  public long resolveClientOffset(long clientOffset) {
+    long endOffset = Long.MAX_VALUE;
+    for (int i = epochs.size() - 1; i >= 0; i--) {
+      OffsetEpoch epoch = epochs.get(i);
+      if (clientOffset >= epoch.base()) {
+        return Math.min(clientOffset - epoch.base(), endOffset);
+      }
+      endOffset = epoch.firstOffset();
+    }
+    return Math.min(clientOffset, endOffset);
   }
 
   @Override
@@ -40,5 +64,6 @@ public record GetOffsetsResponse(
     Wire.writeVarLong(target, restoreGeneration);
     Wire.writeVarLong(target, subscribedAtMs);
     target.writeBoolean(requiresConfirmation).writeBoolean(awaitsHandover);
+    Wire.writeList(target, epochs);
   }
 }

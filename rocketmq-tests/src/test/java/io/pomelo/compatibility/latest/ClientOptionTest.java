@@ -21,9 +21,6 @@ import org.junit.jupiter.api.Test;
 class ClientOptionTest extends Scenario {
   @Test
   @SuppressWarnings("deprecation")
-  @ExpectedFailure(
-      bug = "remoting-pull-consumer-commit-rewinds-to-zero",
-      message = "committed offset")
   void pullConsumerWithARegisteredSubscriptionCommitsItsOwnOffset() throws Exception {
     MessageQueue queue =
         createTopic(1)

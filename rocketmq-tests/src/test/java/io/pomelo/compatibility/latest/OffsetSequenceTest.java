@@ -48,6 +48,9 @@ class OffsetSequenceTest extends Scenario {
   private static final String CLUSTERING = "CLUSTERING";
   private static final String BROADCASTING = "BROADCASTING";
 
+  /** The first offset of a topic that replaces a short one. */
+  private static final long SECOND_BASE = 10_000_000;
+
   private RawClient consumer;
   private RawClient tool;
   private DefaultMQProducer producer;
@@ -118,8 +121,26 @@ class OffsetSequenceTest extends Scenario {
 
     commitOffset(3);
 
-    assertMovedToStart(3);
-    assertThat(queryOffset(tool)).isEqualTo("0");
+    assertThat(pullBodies(3)).isEqualTo(createBodies(5));
+    assertThat(queryOffset(tool)).asLong().isEqualTo(SECOND_BASE);
+  }
+
+  @Test
+  void pushConsumerReturnsFromADeletedTopicToItsGroupsOffset() throws Exception {
+    sendMessages(3);
+    recreateTopic();
+    commitOffset(SECOND_BASE + 2);
+    reportOffset(3);
+    assertThat(queryOffset(tool)).asLong().isEqualTo(SECOND_BASE + 2);
+    assertThat(new String(assertSuccess(requestReset()).getBody(), UTF_8))
+        .contains(":" + SECOND_BASE);
+    sendHeartbeat(PUSH, CLUSTERING);
+
+    RemotingCommand response = pullQueue(3);
+
+    assertThat(response.getCode()).isEqualTo(ResponseCode.PULL_OFFSET_MOVED);
+    assertThat(response.getExtFields()).containsEntry("nextBeginOffset", "" + SECOND_BASE);
+    assertThat(pullBodies(SECOND_BASE)).hasSize(5);
   }
 
   @Test
@@ -398,11 +419,11 @@ class OffsetSequenceTest extends Scenario {
     reconnectConsumer();
     sendHeartbeat(LITE_PULL, CLUSTERING);
 
-    pullLiteBodies(3);
+    assertThat(pullLiteBodies(3)).isEqualTo(createBodies(5));
     commitOffset(5);
 
-    assertMovedToStart(5);
-    assertThat(queryOffset(tool)).as("offset in the new topic").isEqualTo("0");
+    assertThat(pullBodies(5)).isEqualTo(createBodies(5));
+    assertThat(queryOffset(tool)).as("offset in the new topic").asLong().isEqualTo(SECOND_BASE);
   }
 
   @ParameterizedTest
@@ -434,7 +455,6 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-recreated-topic-skipped", message = "messages of the new topic")
   void restartedBroadcastConsumerDoesNotUseTheOffsetOfADeletedTopic() throws Exception {
     sendMessages(3);
     sendHeartbeat(PUSH, BROADCASTING);
@@ -624,7 +644,6 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-pull-consumer-commit-rewinds-to-zero", message = "former owner")
   void reportOfAFormerOwnerDoesNotUndoAForwardReset() throws Exception {
     sendMessages(5);
     sendHeartbeat(LITE_PULL, CLUSTERING);
@@ -657,7 +676,6 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-ignored-commit-succeeds", message = "response to the commit")
   void commitThatHasNoEffectFails() throws Exception {
     sendMessages(3);
     RemotingCommand beyondEnd =

@@ -12,7 +12,9 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.rocketmq.admin.OffsetTables.Row;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;
+import io.pomelo.rocketmq.cluster.MessageQueue;
 import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.rocketmq.cluster.OffsetBases;
 import io.pomelo.rocketmq.consumer.ConsumerServices;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
@@ -24,6 +26,7 @@ import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SessionRegistry;
 import io.pomelo.rocketmq.settings.GroupSettings;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -256,9 +259,9 @@ public final class GroupAdminService {
                     GroupAdminService::getConsumerOffset,
                     row ->
                         new OffsetWrapper(
-                            row.offsets().endOffset(),
-                            getConsumerOffset(row.offsets()),
-                            getConsumerOffset(row.offsets()),
+                            row.offsetBase() + row.offsets().endOffset(),
+                            row.offsetBase() + getConsumerOffset(row.offsets()),
+                            row.offsetBase() + getConsumerOffset(row.offsets()),
                             row.previousTimeMs())));
   }
 
@@ -289,15 +292,9 @@ public final class GroupAdminService {
               return LeaderRequests.mapEach(
                   selected,
                   row ->
-                      computeResetOffset(request, row)
-                          .thenApply(offset -> Map.entry(row.queue(), offset)));
+                      computeResetOffset(request, row).thenApply(offset -> Map.entry(row, offset)));
             })
-        .thenCompose(
-            entries ->
-                applyReset(
-                    group,
-                    entries.stream()
-                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))));
+        .thenCompose(entries -> applyReset(group, entries));
   }
 
   /**
@@ -326,12 +323,14 @@ public final class GroupAdminService {
     long offset = request.getLong("offset", UNSPECIFIED);
     long endOffset = row.offsets().endOffset();
     if (offset != UNSPECIFIED) {
-      if (offset < 0 || offset > endOffset) {
+      long queueOffset = OffsetBases.subtractBase(offset, row.offsetBase());
+      if (queueOffset < 0 || queueOffset > endOffset) {
         throw new RemotingException(
             ResponseCode.INVALID_PARAMETER,
-            "offset " + offset + " is not from 0 to the queue's end, " + endOffset);
+            "offset %d is not from %d to the queue's end, %d"
+                .formatted(offset, row.offsetBase(), row.offsetBase() + endOffset));
       }
-      return CompletableFuture.completedFuture(offset);
+      return CompletableFuture.completedFuture(queueOffset);
     }
     long timeMs = request.getLong("timestamp");
     CompletableFuture<Long> target =
@@ -345,13 +344,15 @@ public final class GroupAdminService {
   }
 
   private CompletableFuture<RemotingResponse> applyReset(
-      String group, Map<LocalQueue, Long> offsets) {
-    RemotingResponse response =
-        RemotingResponse.ofOffsetTable(
-            offsets.entrySet().stream()
-                .collect(
-                    Collectors.toMap(
-                        entry -> entry.getKey().toMessageQueue(), Map.Entry::getValue)));
+      String group, List<Map.Entry<Row, Long>> targets) {
+    Map<LocalQueue, Long> offsets = new HashMap<>();
+    Map<MessageQueue, Long> clientOffsets = new HashMap<>();
+    for (Map.Entry<Row, Long> target : targets) {
+      Row row = target.getKey();
+      offsets.put(row.queue(), target.getValue());
+      clientOffsets.put(row.queue().toMessageQueue(), row.offsetBase() + target.getValue());
+    }
+    RemotingResponse response = RemotingResponse.ofOffsetTable(clientOffsets);
     if (offsets.isEmpty()) {
       return CompletableFuture.completedFuture(response);
     }

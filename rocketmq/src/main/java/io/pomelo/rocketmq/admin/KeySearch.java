@@ -76,7 +76,7 @@ final class KeySearch {
             row ->
                 reader
                     .findInQueue(row.queue(), keyHash, fromMs, toMs, maxCount)
-                    .thenAccept(this::collectMatches))
+                    .thenAccept(found -> collectMatches(row, found)))
         .thenCompose(_ -> AsyncLoop.repeatStep(this::scanNextWindow))
         .thenApply(_ -> createResponse());
   }
@@ -97,7 +97,7 @@ final class KeySearch {
         .fetchRange(window.row().queue(), window.nextOffset(), window.endOffset(), FETCH_BYTES)
         .thenApply(
             range -> {
-              collectMatches(range.messages());
+              collectMatches(window.row(), range.messages());
               if (range.endOffset() < window.endOffset()) {
                 windows.addFirst(
                     new Window(
@@ -109,7 +109,7 @@ final class KeySearch {
             });
   }
 
-  private void collectMatches(List<LocatedMessage> candidates) {
+  private void collectMatches(Row row, List<LocatedMessage> candidates) {
     for (LocatedMessage candidate : candidates) {
       StoreLocation location = candidate.location();
       addOrderKey(candidate.message());
@@ -118,7 +118,7 @@ final class KeySearch {
           && location.storedAtMs() >= fromMs
           && location.storedAtMs() < toMs
           && !matchesByPosition.containsKey(location.position())) {
-        byte[] bytes = candidate.encodeMessage().getBytes();
+        byte[] bytes = candidate.encodeMessage().getBytes(row.offsetBase());
         matchesByPosition.put(location.position(), bytes);
         resultBytes += bytes.length;
       }

@@ -1,6 +1,7 @@
 package io.pomelo.rocketmq.admin;
 
 import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.LocatedMessage;
 import io.pomelo.rocketmq.cluster.MessageReader;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.RequestCode;
@@ -8,6 +9,7 @@ import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Looks up messages by offset id, by key and by unique key. */
 public final class MessageAdminService {
@@ -28,18 +30,26 @@ public final class MessageAdminService {
             reader
                 .readMessage(request.getLong("offset"))
                 .thenApply(message -> message.checkReadableBy(request.getPrincipal()))
-                .thenApply(
-                    message ->
-                        new RemotingResponse(
-                            ResponseCode.SUCCESS,
-                            "",
-                            Map.of(),
-                            List.of(message.encodeMessage().getBytes()))));
+                .thenCompose(this::createResponse));
     dispatcher.registerHandler(
         RequestCode.QUERY_MESSAGE,
         request -> {
           KeySearch search = new KeySearch(gateway, reader, request);
           return tables.readRows(request.getTopic(), "").thenCompose(search::searchQueues);
         });
+  }
+
+  private CompletableFuture<RemotingResponse> createResponse(LocatedMessage message) {
+    // All of a topic's queues in a broker group have one base.
+    return gateway
+        .loadQueues(message.location().topic())
+        .thenCompose(queues -> gateway.getOffsetBases().loadBase(queues.getLast()))
+        .thenApply(
+            base ->
+                new RemotingResponse(
+                    ResponseCode.SUCCESS,
+                    "",
+                    Map.of(),
+                    List.of(message.encodeMessage().getBytes(base))));
   }
 }

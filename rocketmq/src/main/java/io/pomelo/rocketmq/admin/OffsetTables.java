@@ -21,9 +21,10 @@ final class OffsetTables {
   private static final int MAX_TIME_COUNT = 1024;
 
   /**
-   * A queue, its offsets, and the store time of the message before the offset of interest, or 0.
+   * A queue, the base of its clients' offsets, its own offsets, and the store time of the message
+   * before the offset of interest, or 0.
    */
-  record Row(LocalQueue queue, QueueDescription offsets, long previousTimeMs) {}
+  record Row(LocalQueue queue, long offsetBase, QueueDescription offsets, long previousTimeMs) {}
 
   private final Gateway gateway;
   private final MessageReader reader;
@@ -51,13 +52,14 @@ final class OffsetTables {
                       .collect(Collectors.toMap(LocalQueue::getQueueId, Function.identity()));
               return requests
                   .describeQueues(gateway.getGroupId(), queues.getFirst().topic(), group)
-                  .thenApply(
-                      descriptions -> {
+                  .thenCombine(
+                      gateway.getOffsetBases().loadBase(queues.getLast()),
+                      (descriptions, base) -> {
                         List<Row> rows = new ArrayList<>();
                         for (QueueDescription offsets : descriptions) {
                           LocalQueue queue = queuesById.get(offsets.queueId());
                           if (queue != null) {
-                            rows.add(new Row(queue, offsets, 0));
+                            rows.add(new Row(queue, base, offsets, 0));
                           }
                         }
                         return rows;
@@ -99,6 +101,7 @@ final class OffsetTables {
                     ? row
                     : new Row(
                         row.queue(),
+                        row.offsetBase(),
                         row.offsets(),
                         range.messages().getFirst().location().storedAtMs()));
   }

@@ -178,8 +178,8 @@ public final class TopicAdminService {
                     QueueDescription::endOffset,
                     row ->
                         new TopicOffset(
-                            row.offsets().startOffset(),
-                            row.offsets().endOffset(),
+                            row.offsetBase() + row.offsets().startOffset(),
+                            row.offsetBase() + row.offsets().endOffset(),
                             row.previousTimeMs())));
   }
 

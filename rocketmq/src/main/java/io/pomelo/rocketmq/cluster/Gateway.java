@@ -9,6 +9,8 @@ import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.client.consumer.FailureTopics;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
@@ -16,14 +18,15 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.rocketmq.message.HostAddress;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
+import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,7 @@ public final class Gateway {
   private final GroupClock clock;
   private final ClockPoller clockPoller;
   private final TopicNamespaces namespaces = new TopicNamespaces(this);
+  private final OffsetBases offsetBases = new OffsetBases(this);
   private long topicsVersion;
 
   /** {@code storeHost} is the address of this node's RocketMQ port. */
@@ -95,6 +99,10 @@ public final class Gateway {
 
   public TopicNamespaces getNamespaces() {
     return namespaces;
+  }
+
+  public OffsetBases getOffsetBases() {
+    return offsetBases;
   }
 
   public int getNodeId() {
@@ -160,12 +168,13 @@ public final class Gateway {
   }
 
   /**
-   * Applies {@code operation} to the queue that {@code request} names, or returns {@code
-   * resultIfRemoved}.
+   * Applies {@code operation} to the queue that {@code request} names and to its {@linkplain
+   * OffsetBases base}, or returns {@code resultIfRemoved}. The leader may have removed a sealed
+   * queue that this node's metadata still lists.
    */
   public <T> CompletableFuture<T> applyToQueue(
       RemotingRequest request,
-      Function<LocalQueue, CompletableFuture<T>> operation,
+      BiFunction<LocalQueue, Long, CompletableFuture<T>> operation,
       T resultIfRemoved) {
     return loadMetadataWithTopic(request.getTopic())
         .thenCompose(
@@ -173,7 +182,17 @@ public final class Gateway {
               LocalQueue queue = findQueue(request);
               return queue == null
                   ? CompletableFuture.completedFuture(resultIfRemoved)
-                  : operation.apply(queue);
+                  : offsetBases
+                      .loadBase(queue)
+                      .thenCompose(base -> operation.apply(queue, base))
+                      .exceptionallyCompose(
+                          failure ->
+                              queue.metadata().isSealed()
+                                      && RequestDispatcher.unwrapFailure(failure)
+                                          instanceof PomeloException e
+                                      && e.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND
+                                  ? CompletableFuture.completedFuture(resultIfRemoved)
+                                  : CompletableFuture.failedFuture(failure));
             });
   }
 
@@ -251,11 +270,16 @@ public final class Gateway {
   /** Returns the offsets of the queue and of a group in it, as a majority confirms them now. */
   public CompletableFuture<GetOffsetsResponse> readOffsets(LocalQueue queue, String consumerGroup) {
     return callLeader(
-        new Call<>(
-            FrameType.GET_OFFSETS,
-            new GetOffsetsRequest(
-                consumerGroup, queue.metadata().openedVersion(), queue.getQueueId()),
-            GetOffsetsResponse::decode));
+            new Call<>(
+                FrameType.GET_OFFSETS,
+                new GetOffsetsRequest(
+                    consumerGroup, queue.metadata().openedVersion(), queue.getQueueId()),
+                GetOffsetsResponse::decode))
+        .thenApply(
+            response -> {
+              offsetBases.recordResponse(queue, response);
+              return response;
+            });
   }
 
   private static <T> CompletableFuture<T> startOperation(Consumer<Callback<T>> operation) {

@@ -176,7 +176,7 @@ final class BroadcastStarts {
   }
 
   /** Notes a pull of a present or removed queue. */
-  void recordPull(ClientSession session, RemotingRequest request) {
+  void recordPull(ClientSession session, RemotingRequest request, long offset) {
     if (!isBroadcast(session, request)) {
       return;
     }
@@ -194,11 +194,11 @@ final class BroadcastStarts {
     int number = request.getInt("queueId", 0);
     if (!pulls.numbers.get(number)) {
       pulls.numbers.set(number);
-      EndQuery query = history.findQuery(number, request.getLong("queueOffset"));
+      EndQuery query = history.findQuery(number, offset);
       pulls.hasOwnOffset |=
           query == null
               || query.burst().layoutVersion != pulls.layoutVersion
-              || query.offset() != request.getLong("queueOffset");
+              || query.offset() != offset;
       LocalQueue queue = topic.findQueue(number);
       if (!pulls.isProofScheduled && (queue == null || queue.countOlderNumbers() == 0)) {
         pulls.isProofScheduled = true;

@@ -26,11 +26,8 @@ final class ClientPositions {
 
     boolean hasQueried;
     boolean hasUnconfirmedSeek;
+    boolean beginsWithSeek;
     boolean isPushConsumer;
-    boolean isLitePullConsumer;
-
-    /** Whether the client has queried the group's offset in this very queue, or has read from 0. */
-    boolean hasStartedHere;
 
     /** The queue's end in the last response to a lite pull. */
     long endOffset = -1;

@@ -15,6 +15,7 @@ import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -158,8 +159,11 @@ final class OffsetCommitter {
     }
   }
 
-  /** Returns a future that succeeds once the group's collected offsets are durable. */
-  CompletableFuture<?> flushCommits(String group) {
+  /**
+   * Returns a future that succeeds once the group's collected offsets are durable, with the origins
+   * of the {@link CommitOffsetsResponse#ignoredIndexes}.
+   */
+  CompletableFuture<List<Origin>> flushCommits(String group) {
     PendingCommits pending = getPending(group);
     List<Report> commits = List.copyOf(pending.commits.values());
     pending.commits.clear();
@@ -167,13 +171,16 @@ final class OffsetCommitter {
     pending.hasStart = false;
     return pending.operations.submitOperation(
         () -> {
+          List<Origin> ignored = new ArrayList<>();
           CompletableFuture<Void> result = CompletableFuture.allOf();
           for (List<Report> part :
               LeaderRequests.partitionList(commits, CommitOffsetsRequest.MAX_COMMITS)) {
             result =
-                result.thenCompose(_ -> sendCommits(group, pending.requiredMetadataVersion, part));
+                result
+                    .thenCompose(_ -> sendCommits(group, pending.requiredMetadataVersion, part))
+                    .thenAccept(ignored::addAll);
           }
-          return result;
+          return result.thenApply(_ -> ignored);
         });
   }
 
@@ -207,7 +214,7 @@ final class OffsetCommitter {
     return commits.thenCompose(_ -> read.get());
   }
 
-  private CompletableFuture<Void> sendCommits(
+  private CompletableFuture<List<Origin>> sendCommits(
       String group, long metadataVersion, List<Report> reports) {
     CommitOffsetsRequest request =
         new CommitOffsetsRequest(
@@ -221,12 +228,15 @@ final class OffsetCommitter {
                 .toList());
     return gateway
         .callLeader(new Call<>(FrameType.COMMIT_OFFSETS, request, CommitOffsetsResponse::decode))
-        .thenAccept(
+        .thenApply(
             response -> {
               reports.stream()
                   .filter(report -> report.commit().isResumption())
                   .forEach(report -> resumptionHandler.accept(report.origin()));
               reportResets(reports, response.resetCommits());
+              return response.ignoredIndexes().stream()
+                  .map(index -> reports.get(index).origin())
+                  .toList();
             });
   }
 

@@ -16,6 +16,7 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.rocketmq.cluster.OffsetBases;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Queried;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Unstarted;
 import io.pomelo.rocketmq.consumer.OffsetCommitter.Origin;
@@ -36,7 +37,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 
 /** Reads, commits and resets the offsets of consumer groups, and reads those of queues. */
 final class OffsetService {
@@ -77,7 +80,7 @@ final class OffsetService {
         new OffsetTracker(
             gateway, clientOffsets, maxPositionCount, queueId -> resetListener.accept(queueId));
     committer = tracker.getCommitter();
-    restoredOffsets = new RestoredOffsets(reader, tracker);
+    restoredOffsets = new RestoredOffsets(gateway, reader, tracker);
   }
 
   OffsetTracker getTracker() {
@@ -105,7 +108,7 @@ final class OffsetService {
             gateway
                 .applyToQueue(
                     request,
-                    queue -> reader.findFirstSince(queue, 0),
+                    (queue, _) -> reader.findFirstSince(queue, 0),
                     Optional.<StoreLocation>empty())
                 .thenApply(
                     first ->
@@ -210,7 +213,10 @@ final class OffsetService {
   private CompletableFuture<RemotingResponse> handleQuery(RemotingRequest request) {
     ClientSession session = sessions.getSession(request);
     return gateway
-        .applyToQueue(request, queue -> readStartOffset(request, session, queue), createResponse(0))
+        .applyToQueue(
+            request,
+            (queue, base) -> readStartOffset(request, session, queue, base),
+            createResponse(0))
         .whenComplete(
             (_, failure) -> {
               // An older client takes any error for "no offset", and then skips the queue's
@@ -225,7 +231,7 @@ final class OffsetService {
   }
 
   private CompletableFuture<RemotingResponse> readStartOffset(
-      RemotingRequest request, ClientSession session, LocalQueue queue) {
+      RemotingRequest request, ClientSession session, LocalQueue queue, long base) {
     String group = request.getGroup();
     Origin origin = new Origin(session, group, queue, request.getHeader().opaque());
     return committer
@@ -239,33 +245,35 @@ final class OffsetService {
         .thenCompose(
             state -> {
               if (state.offsets().watermark() != QueueDescription.NO_SUBSCRIPTION) {
-                return resumeAtWatermark(origin, state);
+                return resumeAtWatermark(origin, state, base);
               }
               return request.getBoolean("setZeroIfNotFound", true)
-                  ? selectStartOffset(origin, state)
+                  ? selectStartOffset(origin, state, base)
                   : CompletableFuture.completedFuture(createNotFoundResponse(group));
             });
   }
 
   private CompletableFuture<RemotingResponse> resumeAtWatermark(
-      Origin origin, GetOffsetsResponse state) {
+      Origin origin, GetOffsetsResponse state, long base) {
     long watermark = state.offsets().watermark();
     boolean requiresConfirmation = state.isReset() || state.requiresConfirmation();
     ConsumerData consumer = origin.session().findConsumer(origin.group());
     // A push consumer may send its first pull to a follower.
     if (requiresConfirmation && consumer != null && consumer.isPushConsumer()) {
       committer.addStart(origin, watermark);
-      return committer.flushCommits(origin.group()).thenApply(_ -> createResponse(watermark));
+      return committer
+          .flushCommits(origin.group())
+          .thenApply(_ -> createResponse(base + watermark));
     }
     // The leader also reports 0 for an unstarted queue whose start it cannot know.
     if (requiresConfirmation || watermark == 0) {
       setStateIfAbsent(origin, new Queried(watermark, requiresConfirmation));
     }
-    return CompletableFuture.completedFuture(createResponse(watermark));
+    return CompletableFuture.completedFuture(createResponse(base + watermark));
   }
 
   private CompletableFuture<RemotingResponse> selectStartOffset(
-      Origin origin, GetOffsetsResponse state) {
+      Origin origin, GetOffsetsResponse state, long base) {
     return firstOffsets
         .findStart(origin, state)
         .thenApply(
@@ -275,7 +283,7 @@ final class OffsetService {
                 return createNotFoundResponse(origin.group());
               }
               committer.addStart(origin, start.offset());
-              return createResponse(start.offset());
+              return createResponse(base + start.offset());
             });
   }
 
@@ -302,41 +310,63 @@ final class OffsetService {
     }
     return gateway.applyToQueue(
         request,
-        queue -> {
-          tracker.recordUpdate(
-              new Origin(session, group, queue, request.getHeader().opaque()),
-              offset,
-              request.getHeader().isOneWay());
-          return request.getHeader().isOneWay()
-              ? CompletableFuture.completedFuture(RemotingResponse.EMPTY)
-              : committer.flushCommits(group).thenApply(_ -> RemotingResponse.EMPTY);
+        (queue, base) -> {
+          Origin origin = new Origin(session, group, queue, request.getHeader().opaque());
+          long queueOffset = OffsetBases.subtractBase(offset, base);
+          if (!request.getHeader().isOneWay()) {
+            return queueOffset >= 0
+                ? storeUpdate(origin, queueOffset)
+                : gateway
+                    .readOffsets(queue, "")
+                    .thenCompose(state -> storeUpdate(origin, state.resolveClientOffset(offset)));
+          }
+          // A client repeats the offset of an earlier epoch until it has consumed again.
+          if (queueOffset >= 0) {
+            tracker.recordUpdate(origin, queueOffset, /* isOneWay= */ true);
+          }
+          return CompletableFuture.completedFuture(RemotingResponse.EMPTY);
         },
         RemotingResponse.EMPTY);
   }
 
-  private CompletableFuture<RemotingResponse> handleEndQuery(RemotingRequest request) {
-    ClientSession session = sessions.getSession(request);
-    return gateway
-        .applyToQueue(request, this::readEndOffset, 0L)
+  private CompletableFuture<RemotingResponse> storeUpdate(Origin origin, long offset) {
+    tracker.recordUpdate(origin, offset, /* isOneWay= */ false);
+    return committer
+        .flushCommits(origin.group())
         .thenApply(
-            offset -> {
-              broadcastStarts.recordEndQuery(session, request, offset);
-              return createResponse(offset);
-            });
+            ignored ->
+                ignored.contains(origin)
+                    ? RemotingResponse.ofError(
+                        ResponseCode.ILLEGAL_OPERATION,
+                        "commitOffset was not stored: it is beyond the queue's end, or an orderly or native consumer of group '%s' holds the queue; use resetOffsetByTime for a running group"
+                            .formatted(origin.group()))
+                    : RemotingResponse.EMPTY);
   }
 
-  /** The leader may have removed a sealed queue that this node's metadata still lists. */
-  private CompletableFuture<Long> readEndOffset(LocalQueue queue) {
+  private CompletableFuture<RemotingResponse> handleEndQuery(RemotingRequest request) {
+    ClientSession session = sessions.getSession(request);
+    return answerWithOffset(
+        request,
+        queue -> gateway.readOffsets(queue).thenApply(QueueDescription::endOffset),
+        offset -> broadcastStarts.recordEndQuery(session, request, offset));
+  }
+
+  /** {@code listener} receives the result of {@code query}, which is 0 for a removed queue. */
+  private CompletableFuture<RemotingResponse> answerWithOffset(
+      RemotingRequest request,
+      Function<LocalQueue, CompletableFuture<Long>> query,
+      LongConsumer listener) {
+    record Result(long base, long offset) {}
     return gateway
-        .readOffsets(queue)
-        .thenApply(QueueDescription::endOffset)
-        .exceptionallyCompose(
-            failure ->
-                queue.metadata().isSealed()
-                        && RequestDispatcher.unwrapFailure(failure) instanceof PomeloException e
-                        && e.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND
-                    ? CompletableFuture.completedFuture(0L)
-                    : CompletableFuture.failedFuture(failure));
+        .applyToQueue(
+            request,
+            (queue, base) -> query.apply(queue).thenApply(offset -> new Result(base, offset)),
+            new Result(0, 0))
+        .thenApply(
+            result -> {
+              listener.accept(result.offset());
+              return createResponse(result.base() + result.offset());
+            });
   }
 
   /** The upper boundary is the last message up to the time, and the lower one the first from it. */
@@ -344,21 +374,15 @@ final class OffsetService {
     long timeMs = Math.min(request.getLong("timestamp"), Long.MAX_VALUE - 1);
     int shift = request.getString("boundaryType", "").equalsIgnoreCase("UPPER") ? 1 : 0;
     ClientSession session = sessions.getSession(request);
-    return gateway
-        .applyToQueue(
-            request,
-            queue ->
-                shift == 0
-                    ? searchFirstOffset(queue, timeMs)
-                    : reader
-                        .searchOffset(queue, timeMs + shift)
-                        .thenApply(offset -> Math.max(0, offset - shift)),
-            0L)
-        .thenApply(
-            offset -> {
-              broadcastStarts.recordSearch(session, request, offset);
-              return createResponse(offset);
-            });
+    return answerWithOffset(
+        request,
+        queue ->
+            shift == 0
+                ? searchFirstOffset(queue, timeMs)
+                : reader
+                    .searchOffset(queue, timeMs + shift)
+                    .thenApply(offset -> Math.max(0, offset - shift)),
+        offset -> broadcastStarts.recordSearch(session, request, offset));
   }
 
   /**
@@ -394,14 +418,23 @@ final class OffsetService {
         .orElse(range.endOffset());
   }
 
+  /**
+   * A pull consumer refuses to seek below the result, so its result includes the offsets of all
+   * earlier epochs. Its client marks each request with {@code ReqT} from version 4.9.4.
+   */
   private CompletableFuture<RemotingResponse> handleRangeQuery(RemotingRequest request) {
     ClientSession session = sessions.getSession(request);
+    boolean maySeek =
+        !request.getString("ReqT", "").isEmpty()
+            || !session.getConsumers().stream().allMatch(ConsumerData::isPushConsumer);
     return gateway
         .applyToQueue(
             request,
-            queue -> {
+            (queue, base) -> {
               tracker.recordRangeQuery(session, queue);
-              return gateway.readOffsets(queue).thenApply(QueueDescription::startOffset);
+              return gateway
+                  .readOffsets(queue)
+                  .thenApply(offsets -> (maySeek ? 0 : base) + offsets.startOffset());
             },
             0L)
         .thenApply(OffsetService::createResponse);

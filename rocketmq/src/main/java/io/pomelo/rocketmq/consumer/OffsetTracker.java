@@ -14,7 +14,6 @@ import io.pomelo.rocketmq.consumer.OffsetCommitter.Origin;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
-import io.pomelo.rocketmq.session.SubscriptionData;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -88,7 +87,6 @@ final class OffsetTracker {
     position.openedVersion = origin.queue().metadata().openedVersion();
     position.reportedOffset = -1;
     position.hasQueried = true;
-    position.hasStartedHere = true;
     position.handedOverVersion = -1;
     position.isResuming = false;
   }
@@ -108,15 +106,17 @@ final class OffsetTracker {
   }
 
   /**
-   * Records the start of a pull consumer that begins with a seek instead of an offset query, so
-   * that no earlier reset moves it. Returns null for any other pull. It must precede {@link
-   * #recordPull}.
+   * Records the start of a pull consumer that begins with a seek, or at an offset of its own,
+   * instead of an offset query, so that no earlier reset moves it. Returns null for any other pull.
+   * It must precede {@link #recordPull}.
    */
   @Nullable CompletableFuture<Void> confirmSeek(Pull pull, int sequence) {
     Origin origin = new Origin(pull.getSession(), pull.getGroup(), pull.getQueue(), sequence);
     Position position = getPosition(origin);
-    if (position.isUnused() && !pull.isFromPushConsumer()) {
-      position.hasUnconfirmedSeek = hasQueriedRange(origin.session(), origin.queue());
+    if (!position.hasQueried && position.requestedOffset < 0 && !pull.isFromPushConsumer()) {
+      position.beginsWithSeek =
+          position.isUnused() && hasQueriedRange(origin.session(), origin.queue());
+      position.hasUnconfirmedSeek = true;
     }
     if (!position.hasUnconfirmedSeek) {
       return null;
@@ -132,13 +132,22 @@ final class OffsetTracker {
                   offset > state.offsets().watermark()
                       && (!pull.isLitePull()
                           || (state.isReset() && state.restoreGeneration() != 0));
-              if (maySkip
-                  || findState(origin) != null
-                  || !(state.isReset() || state.requiresConfirmation())) {
+              boolean isSeek = position.beginsWithSeek && !maySkip && findState(origin) == null;
+              // Once a reset has had its effect, a move to the group's offset would skip messages.
+              boolean isOwnOffset = !state.isReset() && offset < state.offsets().watermark();
+              if (!(isSeek || isOwnOffset) || !(state.isReset() || state.requiresConfirmation())) {
                 return CompletableFuture.allOf();
               }
               committer.addStart(origin, state.offsets().watermark());
-              return committer.flushCommits(origin.group()).thenAccept(_ -> {});
+              return committer
+                  .flushCommits(origin.group())
+                  .thenAccept(
+                      _ -> {
+                        // The leader may have refused a report that preceded this pull.
+                        if (!isSeek) {
+                          clearState(origin);
+                        }
+                      });
             })
         .thenRun(() -> position.hasUnconfirmedSeek = false);
   }
@@ -171,7 +180,6 @@ final class OffsetTracker {
     if (!position.belongsTo(pull.getQueue())) {
       clearState(origin);
       position.openedVersion = pull.getQueue().metadata().openedVersion();
-      position.hasStartedHere = false;
       // Any other offset was obtained through another node.
       if (pull.getOffset() > 0
           && (pull.getOffset() == position.requestedOffset
@@ -197,8 +205,6 @@ final class OffsetTracker {
       markStarted(origin);
     }
     position.isPushConsumer = pull.isFromPushConsumer();
-    position.isLitePullConsumer = pull.isLitePull();
-    position.hasStartedHere |= pull.getOffset() == 0;
     pauseReplay(origin, pull, position);
     position.requestedOffset = pull.getOffset();
     position.requestedNanos = OptionalLong.of(pull.getArrivalNanos());
@@ -271,22 +277,9 @@ final class OffsetTracker {
       if (isPush) {
         addPushCommit(origin, position, committerId, offset);
       } else {
-        committer.addPullCommit(origin, committerId, offset, isUnverified(origin, position));
+        committer.addPullCommit(origin, committerId, offset, /* isUnverified= */ isOneWay);
       }
     }
-  }
-
-  /**
-   * Returns whether a lite-pull consumer has brought its offset from another connection. Any other
-   * pull consumer may choose each offset itself, and its subscriptions have no version.
-   */
-  private boolean isUnverified(Origin origin, Position position) {
-    ConsumerData consumer = origin.session().findConsumer(origin.group());
-    SubscriptionData subscription =
-        consumer == null ? null : consumer.subscriptionTable().get(origin.queue().topic().name());
-    return (position.isLitePullConsumer || (subscription != null && subscription.subVersion() > 0))
-        && !position.hasStartedHere
-        && !hasQueriedRange(origin.session(), origin.queue());
   }
 
   /** Makes the client's next pull of {@code queue} continue at {@code offset}. */
@@ -339,14 +332,20 @@ final class OffsetTracker {
 
   /** Sends an unannounced reset, if there is one, to a push consumer that does not pull here. */
   void sendReset(ClientSession session, String group, LocalQueue queue) {
-    takeResetOffset(session, group, queue)
-        .ifPresent(
-            offset ->
-                unsentResets
-                    .computeIfAbsent(
-                        new ResetRecipient(session, group, queue.topic().name()),
-                        this::startResetBatch)
-                    .put(queue.toMessageQueue(), offset));
+    var _ =
+        gateway
+            .getOffsetBases()
+            .loadBase(queue)
+            .thenAccept(
+                base ->
+                    takeResetOffset(session, group, queue)
+                        .ifPresent(
+                            offset ->
+                                unsentResets
+                                    .computeIfAbsent(
+                                        new ResetRecipient(session, group, queue.topic().name()),
+                                        this::startResetBatch)
+                                    .put(queue.toMessageQueue(), base + offset)));
   }
 
   private Map<MessageQueue, Long> startResetBatch(ResetRecipient recipient) {

@@ -39,6 +39,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   private final ClientSession session;
   private final String group;
   private final LocalQueue queue;
+  private final long offsetBase;
   private final PullFilters.Source filterSource;
   private final long subscriptionVersion;
   private final boolean isFromPushConsumer;
@@ -63,6 +64,8 @@ final class Pull extends CompletableFuture<RemotingResponse> {
       RemotingRequest request,
       ClientSession session,
       LocalQueue queue,
+      long offsetBase,
+      long offset,
       PullFilters.Source filterSource,
       long arrivalNanos,
       Duration wait) {
@@ -75,7 +78,8 @@ final class Pull extends CompletableFuture<RemotingResponse> {
     isFromPushConsumer = isFromPushConsumer(request, session);
     isLitePull = isLitePull(request);
     subscriptionVersion = request.getLong("subVersion", 0);
-    offset = Math.max(0, request.getLong("queueOffset"));
+    this.offsetBase = offsetBase;
+    this.offset = offset;
     maxCount = Math.clamp(request.getLong("maxMsgNums"), 1, MAX_EXAMINED_COUNT);
     int requestedBytes = request.getInt("maxMsgBytes", 0);
     maxBytes =
@@ -103,13 +107,12 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   }
 
   /** Makes the client discard its buffered messages and continue at {@code nextOffset}. */
-  static RemotingResponse createOffsetMovedResponse(
-      long nextOffset, long minOffset, long maxOffset) {
+  RemotingResponse createOffsetMovedResponse(long nextOffset, long minOffset, long maxOffset) {
     return createResponse(
         ResponseCode.PULL_OFFSET_MOVED,
-        nextOffset,
-        minOffset,
-        maxOffset,
+        offsetBase + nextOffset,
+        offsetBase + minOffset,
+        offsetBase + maxOffset,
         PullBalancer.MASTER_ID,
         List.of());
   }
@@ -152,6 +155,10 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   /** Returns whether the client continues at the offset of each response, and buffers messages. */
   boolean isLitePull() {
     return isLitePull;
+  }
+
+  long getOffsetBase() {
+    return offsetBase;
   }
 
   long getOffset() {
@@ -247,7 +254,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
       newestStoredAtMs = Math.max(newestStoredAtMs, message.getStoredAtMs());
       newestRecordId = Math.max(newestRecordId, message.getRecordId());
       if (filter.delivered().matches(message)) {
-        messages.add(message.getBytes());
+        messages.add(message.getBytes(offsetBase));
         byteCount += size;
       }
     }
@@ -261,9 +268,9 @@ final class Pull extends CompletableFuture<RemotingResponse> {
     int emptyCode = hasAdvanced ? ResponseCode.PULL_RETRY_IMMEDIATELY : ResponseCode.PULL_NOT_FOUND;
     return createResponse(
         messages.isEmpty() ? emptyCode : ResponseCode.SUCCESS,
-        offset,
-        minOffset,
-        Math.max(offset, maxOffset),
+        offsetBase + offset,
+        offsetBase + minOffset,
+        offsetBase + Math.max(offset, maxOffset),
         brokerId,
         messages);
   }

@@ -12,6 +12,8 @@ import io.pomelo.rocketmq.cluster.LocalTopic;
 import io.pomelo.rocketmq.cluster.LocatedMessage;
 import io.pomelo.rocketmq.cluster.MessageReader;
 import io.pomelo.rocketmq.cluster.MessageReader.FetchedRange;
+import io.pomelo.rocketmq.cluster.OffsetBases;
+import io.pomelo.rocketmq.consumer.RestoredOffsets.ResolvedOffset;
 import io.pomelo.rocketmq.message.EncodedMessage;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
@@ -28,6 +30,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -129,20 +133,57 @@ final class PullService {
   private CompletableFuture<RemotingResponse> startPull(
       RemotingRequest request, ClientSession session) {
     LocalQueue queue = gateway.findQueue(request);
-    broadcastStarts.recordPull(session, request);
+    long clientOffset = Math.max(0, request.getLong("queueOffset"));
     Duration wait = computeWait(request, session, queue);
     if (queue == null) {
+      broadcastStarts.recordPull(session, request, clientOffset);
       return countWhilePending(Pull.answerForRemovedQueue(request, gateway.getRuntime(), wait));
     }
-    Pull pull =
-        new Pull(
-            request,
-            session,
-            queue,
-            filters.selectSource(request),
-            gateway.getMonotonicNanos(),
-            wait);
-    long commitOffset = request.getLong("commitOffset", 0);
+    long arrivalNanos = gateway.getMonotonicNanos();
+    CompletableFuture<ResolvedOffset> resolution =
+        offsets.getRestoredOffsets().resolveOffset(request, session, queue, clientOffset);
+    Function<ResolvedOffset, CompletableFuture<RemotingResponse>> start =
+        resolved ->
+            startResolvedPull(
+                request,
+                new Pull(
+                    request,
+                    session,
+                    queue,
+                    resolved.base(),
+                    resolved.offset(),
+                    filters.selectSource(request),
+                    arrivalNanos,
+                    wait),
+                resolved.movesClient());
+    // A waiting pull must not retain its request or a chain of futures.
+    if (resolution.state() == Future.State.SUCCESS) {
+      return start.apply(resolution.resultNow());
+    }
+    return countWhilePending(resolution)
+        .handle(
+            (resolved, failure) ->
+                failure == null
+                    ? start.apply(resolved)
+                    : answerUnresolvedPull(request, session, failure))
+        .thenCompose(Function.identity());
+  }
+
+  /** Like {@link #redirectToMaster}, a response without messages keeps the client's offset. */
+  private CompletableFuture<RemotingResponse> answerUnresolvedPull(
+      RemotingRequest request, ClientSession session, Throwable failure) {
+    return RequestDispatcher.unwrapFailure(failure) instanceof RequestException e
+            && e.isRetryable()
+            && Pull.isFromPushConsumer(request, session)
+        ? Pull.answerForRemovedQueue(request, gateway.getRuntime(), RETRY_DELAY)
+        : CompletableFuture.failedFuture(failure);
+  }
+
+  private CompletableFuture<RemotingResponse> startResolvedPull(
+      RemotingRequest request, Pull pull, boolean movesClient) {
+    broadcastStarts.recordPull(pull.getSession(), request, pull.getOffset());
+    long commitOffset =
+        OffsetBases.subtractBase(request.getLong("commitOffset", 0), pull.getOffsetBase());
     // A push consumer clears the flag when it pulls from a follower, but still reports its offset.
     boolean hasCommit =
         (request.getInt("sysFlag", 0) & COMMIT_OFFSET_FLAG) != 0
@@ -152,6 +193,11 @@ final class PullService {
     offsets
         .getTracker()
         .recordPull(pull, hasCommit ? commitOffset : -1, request.getHeader().opaque());
+    if (movesClient) {
+      offsets
+          .getTracker()
+          .moveClient(pull.getSession(), pull.getGroup(), pull.getQueue(), pull.getOffset());
+    }
     pullCount++;
     CompletableFuture<Void> correction =
         broadcastStarts.correctFirstPull(request, pull, offsets.getTracker());
@@ -169,8 +215,12 @@ final class PullService {
                   (_, failure) -> {
                     if (failure == null) {
                       servePull(pull);
-                    } else {
+                    } else if (pull.isSequential()) {
                       gateway.getRuntime().schedule(RETRY_DELAY, () -> redirectToMaster(pull));
+                    } else {
+                      // An application would take an empty response for the queue's end.
+                      pullCount--;
+                      pull.completeExceptionally(failure);
                     }
                   });
     }
@@ -257,7 +307,7 @@ final class PullService {
     OptionalLong resetOffset =
         offsets.getTracker().takeResetOffset(pull.getSession(), pull.getGroup(), pull.getQueue());
     resetOffset.ifPresent(
-        offset -> answerPull(pull, Pull.createOffsetMovedResponse(offset, 0, offset)));
+        offset -> answerPull(pull, pull.createOffsetMovedResponse(offset, 0, offset)));
     return resetOffset.isPresent();
   }
 
@@ -304,6 +354,11 @@ final class PullService {
   }
 
   private CompletableFuture<Void> readConfirmed(Pull pull, GetOffsetsResponse response) {
+    // A witness can report a rollback while the node runs. The next pull finds the new base.
+    if (response.getOffsetBase() > pull.getOffsetBase()) {
+      redirectToMaster(pull);
+      return CompletableFuture.allOf();
+    }
     if (!offsets.getRestoredOffsets().checkPull(pull, response)) {
       servePull(pull);
       return CompletableFuture.allOf();
@@ -328,7 +383,7 @@ final class PullService {
               nextOffset ->
                   answerPull(
                       pull,
-                      Pull.createOffsetMovedResponse(
+                      pull.createOffsetMovedResponse(
                           nextOffset, queue.startOffset(), queue.endOffset())));
     }
     if (hasExpired(pull)) {

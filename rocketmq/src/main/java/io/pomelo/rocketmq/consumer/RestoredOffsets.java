@@ -3,8 +3,13 @@ package io.pomelo.rocketmq.consumer;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.rocketmq.cluster.OffsetBases;
+import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.session.ClientSession;
+import io.pomelo.rocketmq.session.ConsumerData;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -12,10 +17,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Corrects the offsets that consumers have kept from a history that a restore has replaced. In a
- * broker group that was ever restored, each connection's first pull of a queue asks the leader.
+ * Corrects the offsets that consumers have kept from a history that a restore or a new topic has
+ * replaced. In a broker group that was ever restored, each connection's first pull of a queue asks
+ * the leader.
  */
 final class RestoredOffsets {
+  /** Where a pull starts. With {@code movesClient}, its client has to discard its buffer first. */
+  record ResolvedOffset(long base, long offset, boolean movesClient) {}
+
+  private final Gateway gateway;
   private final MessageReader reader;
   private final OffsetTracker tracker;
   private final Map<ClientSession, Set<GroupQueue>> checkedQueuesBySession = new HashMap<>();
@@ -23,9 +33,45 @@ final class RestoredOffsets {
   /** As of the leader's last answer; 0 if the group was never restored. */
   private long generation;
 
-  RestoredOffsets(MessageReader reader, OffsetTracker tracker) {
+  RestoredOffsets(Gateway gateway, MessageReader reader, OffsetTracker tracker) {
+    this.gateway = gateway;
     this.reader = reader;
     this.tracker = tracker;
+  }
+
+  /**
+   * Translates the offset of a pull. A consumer that follows its group's offsets returns to them
+   * from an earlier epoch, since its commits count only after that.
+   */
+  CompletableFuture<ResolvedOffset> resolveOffset(
+      RemotingRequest request, ClientSession session, LocalQueue queue, long clientOffset) {
+    return gateway
+        .getOffsetBases()
+        .loadBase(queue)
+        .thenCompose(
+            base -> {
+              long offset = OffsetBases.subtractBase(clientOffset, base);
+              return offset >= 0
+                  ? CompletableFuture.completedFuture(new ResolvedOffset(base, offset, false))
+                  : gateway
+                      .readOffsets(queue, request.getGroup())
+                      .thenApply(
+                          state -> resolveEarlierOffset(request, session, state, clientOffset));
+            });
+  }
+
+  private static ResolvedOffset resolveEarlierOffset(
+      RemotingRequest request, ClientSession session, GetOffsetsResponse state, long clientOffset) {
+    ConsumerData consumer = session.findConsumer(request.getGroup());
+    boolean isPushMember =
+        consumer == null
+            ? request.getLong("commitOffset", 0) > 0
+            : consumer.isPushConsumer() && consumer.isClustering();
+    long offset = state.resolveClientOffset(clientOffset);
+    long groupOffset = Math.max(0, state.offsets().watermark());
+    boolean movesClient = (isPushMember || state.isReset()) && offset >= groupOffset;
+    return new ResolvedOffset(
+        state.getOffsetBase(), movesClient ? groupOffset : offset, movesClient);
   }
 
   /** Returns whether the pull may be served without the leader's answer. */

@@ -26,6 +26,8 @@ public final class EncodedMessage {
   /** All fields except the hosts, and the lengths of the last three. */
   private static final int FIXED_SIZE = 75;
 
+  private static final int OFFSET_INDEX = 20;
+
   private static final int COMMITTED_FLAG = 8;
   private static final int BORN_HOST_IPV6_FLAG = 16;
   private static final int STORE_HOST_IPV6_FLAG = 32;
@@ -121,6 +123,13 @@ public final class EncodedMessage {
 
   public byte[] getBytes() {
     return bytes;
+  }
+
+  /** Returns the bytes for a Remoting client, which sees offsets from {@code offsetBase}. */
+  public byte[] getBytes(long offsetBase) {
+    return offsetBase == 0 || offset == StoreLocation.NO_OFFSET
+        ? bytes
+        : ByteBuffer.wrap(bytes.clone()).putLong(OFFSET_INDEX, offsetBase + offset).array();
   }
 
   public int getPropertiesLength() {

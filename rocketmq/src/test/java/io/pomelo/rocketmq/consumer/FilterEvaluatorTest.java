@@ -104,6 +104,8 @@ class FilterEvaluatorTest {
                   request,
                   sessions.getSession(request),
                   queue,
+                  0,
+                  0,
                   _ -> costlyFilter,
                   0,
                   Duration.ZERO));

@@ -43,12 +43,11 @@ record ResetConfirmations(long firstConfirmedMs, List<CommitSource> starts) impl
   /**
    * Returns the state after a commit from {@code source}, or null if it follows no start.
    *
-   * @param isRewind whether a refusal would move a pull consumer forward
+   * @param isRewind whether an application has chosen an offset below the group's
    */
   @Nullable ResetConfirmations admitCommit(CommitSource source, boolean isRewind) {
     CommitSource start = starts.stream().filter(source::hasSameClient).findFirst().orElse(null);
-    // Once the reset has had its effect, a lower offset may be the application's own, and a refusal
-    // would skip messages. If it is outdated instead, it only repeats some.
+    // Once the reset has had its effect, a refusal would make the application skip messages.
     boolean isOwnOffset = isRewind && !starts.isEmpty();
     if (start == null) {
       return isOwnOffset ? withStart(source) : null;

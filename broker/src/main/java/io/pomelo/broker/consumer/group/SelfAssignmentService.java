@@ -215,7 +215,8 @@ public final class SelfAssignmentService {
                 .getCreationTimeMs(
                     Objects.requireNonNull(queueTable.findTopic(queueId)), subscription),
         subscription != null && subscription.getSelfAssignment().requiresConfirmation(queueId),
-        subscription != null && awaitsHandover(subscription, queueId));
+        subscription != null && awaitsHandover(subscription, queueId),
+        queueTable.listOffsetEpochs(queueId));
   }
 
   /** An expired lock counts too, because its holder keeps pulling and can renew it. */
@@ -248,6 +249,7 @@ public final class SelfAssignmentService {
   private Encodable commitOffsets(Command command) {
     CommitOffsetsRequest request = CommitOffsetsRequest.decode(command.body());
     List<OffsetCommit> resetCommits = new ArrayList<>();
+    List<Integer> ignoredIndexes = new ArrayList<>();
     Set<Integer> unverifiedIndexes = Set.copyOf(request.unverifiedIndexes());
     for (int i = 0; i < request.commits().size(); i++) {
       OffsetCommit commit = request.commits().get(i);
@@ -258,6 +260,7 @@ public final class SelfAssignmentService {
           findAvailableSubscription(request.consumerGroup(), queueId, commit.holderId());
       if (subscription == null
           || commit.offset() > queueTable.getIndexStore().getEndOffset(queueId)) {
+        ignoredIndexes.add(i);
         continue;
       }
       long watermark = subscription.getProgress().getWatermark(directory.getSlot(queueId));
@@ -279,7 +282,7 @@ public final class SelfAssignmentService {
         resetCommits.add(new OffsetCommit(queueId, commit.holderId(), watermark, false, true));
       }
     }
-    return new CommitOffsetsResponse(resetCommits);
+    return new CommitOffsetsResponse(resetCommits, ignoredIndexes);
   }
 
   /** Returns whether the client has derived {@code commit} from the queue's present progress. */
@@ -293,12 +296,12 @@ public final class SelfAssignmentService {
     int queueId = commit.queueId();
     boolean maySeek = commit.allowsRewind() && !commit.isResumption();
     if (!assignment.requiresConfirmation(queueId)) {
-      // A consumer that has neither started nor sought here has its offset from an earlier queue.
+      // A push consumer that has not started here has its offset from an earlier queue.
       return !assignment.isUnstarted(queueId)
           || watermark > 0
           || commit.offset() == 0
           || commit.isStart()
-          || (maySeek && !isUnverified);
+          || maySeek;
     }
     Map<Integer, ResetConfirmations> confirmationsByQueueId =
         assignment.getConfirmationsByQueueId();
@@ -314,7 +317,8 @@ public final class SelfAssignmentService {
     if (commit.isStart()) {
       confirmations = commit.offset() <= watermark ? previous.withStart(source) : null;
     } else if (!isFromTool(commit)) {
-      confirmations = previous.admitCommit(source, maySeek && commit.offset() < watermark);
+      confirmations =
+          previous.admitCommit(source, maySeek && !isUnverified && commit.offset() < watermark);
     }
     if (confirmations == null) {
       return false;

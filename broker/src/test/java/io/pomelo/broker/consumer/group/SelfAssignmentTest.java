@@ -13,6 +13,7 @@ import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
 import io.pomelo.protocol.consumer.CommitOffsetsResponse;
 import io.pomelo.protocol.consumer.CommitSource;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
+import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.LockQueuesRequest;
 import io.pomelo.protocol.consumer.LockQueuesRequest.Handover;
 import io.pomelo.protocol.consumer.LockQueuesRequest.Successor;
@@ -278,6 +279,22 @@ class SelfAssignmentTest {
     assertThat(commitFromPullConsumer(2)).isTrue();
 
     assertThat(getWatermark(0)).isEqualTo(2);
+  }
+
+  @Test
+  void eachTopicOfOneNameHasAHigherOffsetBaseAcrossRestarts() {
+    for (long base : List.of(10_000_000L, 20_000_000L)) {
+      fixture.deleteTopic("orders");
+      fixture.publishCheckpoint();
+      fixture.restart();
+      int queueId = fixture.createTopic("orders", 1).listQueues().getFirst().queueId();
+
+      assertThat(
+              executeRequest(FrameType.GET_OFFSETS, new GetOffsetsRequest("", 0, queueId))
+                  .decodeBody(GetOffsetsResponse::decode)
+                  .getOffsetBase())
+          .isEqualTo(base);
+    }
   }
 
   private LockQueuesResponse changeLockAfter(long precedingPosition, boolean release) {

@@ -1,0 +1,50 @@
+package io.pomelo.broker.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.protocol.consumer.OffsetEpoch;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class OffsetEpochTableTest {
+  private final OffsetEpochTable table = new OffsetEpochTable(Checkpoint.EMPTY);
+
+  @Test
+  void baseExceedsTheEndOfALongQueueEvenIfTheClockIsBehind() {
+    table.recordEndOffset(25_000_000);
+    table.raiseBase("orders");
+    table.recordRestore(0, 100, new long[] {42_000_000});
+
+    assertThat(table.listEpochs("orders", 0, 50))
+        .containsExactly(new OffsetEpoch(30_000_000, 0), new OffsetEpoch(80_000_000, 42_000_000));
+  }
+
+  @Test
+  void queueThatFollowsARestoreHasNoEarlierMessages() {
+    table.recordRestore(0, 100, new long[] {7});
+
+    assertThat(table.listEpochs("orders", 3, 150))
+        .containsExactly(new OffsetEpoch(0, 0), new OffsetEpoch(10_000_000, 0));
+  }
+
+  @Test
+  void offsetsBeforeAForgottenRestoreLieBelowTheFirstEpoch() {
+    IntStream.rangeClosed(1, 5).forEach(count -> table.recordRestore(0, count, new long[] {count}));
+
+    assertThat(table.listEpochs("orders", 0, 0))
+        .hasSize(5)
+        .startsWith(new OffsetEpoch(10_000_000, 0), new OffsetEpoch(20_000_000, 2));
+  }
+
+  @Test
+  void oldestDeletedNameIsForgottenBeyondTheLimit() {
+    IntStream.rangeClosed(0, 1024).forEach(index -> table.raiseBase("topic-" + index));
+
+    table.evictDeletedNames(ClusterMetadata.EMPTY);
+
+    assertThat(table.listEpochs("topic-0", 0, 0).getFirst().base()).isZero();
+    assertThat(table.listEpochs("topic-1", 0, 0).getFirst().base()).isPositive();
+  }
+}
