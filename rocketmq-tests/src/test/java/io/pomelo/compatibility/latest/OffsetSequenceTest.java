@@ -33,6 +33,7 @@ import org.apache.rocketmq.remoting.protocol.RemotingSerializable;
 import org.apache.rocketmq.remoting.protocol.RequestCode;
 import org.apache.rocketmq.remoting.protocol.ResponseCode;
 import org.apache.rocketmq.remoting.protocol.body.ConsumerRunningInfo;
+import org.apache.rocketmq.remoting.protocol.body.ProcessQueueInfo;
 import org.apache.rocketmq.remoting.protocol.heartbeat.SubscriptionData;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -546,9 +547,6 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "remoting-growth-reorders-selectors-and-broadcasts",
-      message = "messages of the successor")
   void broadcastConsumerGetsAKeysMessagesInOrderAcrossASplit() throws Exception {
     String keyProperty = SHARDING_KEY + "\1" + createKeyOfFirstQueue();
     sendHeartbeat(PUSH, BROADCASTING);
@@ -557,7 +555,21 @@ class OffsetSequenceTest extends Scenario {
     sendMessage("paid", keyProperty);
     readTopic(topic, 2);
 
+    setOrderlyBroadcastReport(-1);
     assertThat(pullBodies(0)).as("messages of the successor").isEmpty();
+    setOrderlyBroadcastReport(1);
+    assertThat(pullBodies(0)).containsExactly("paid");
+  }
+
+  private void setOrderlyBroadcastReport(long firstQueueOffset) {
+    ConsumerRunningInfo info = new ConsumerRunningInfo();
+    info.getProperties().put("messageModel", BROADCASTING);
+    info.getProperties().put(ConsumerRunningInfo.PROP_CONSUME_ORDERLY, "true");
+    ProcessQueueInfo queue = new ProcessQueueInfo();
+    queue.setCommitOffset(firstQueueOffset);
+    queue.setLastConsumeTimestamp(System.currentTimeMillis());
+    info.getMqTable().put(new MessageQueue(topic, "group-0", 0), queue);
+    consumer.setResponseBody(RequestCode.GET_CONSUMER_RUNNING_INFO, info.encode());
   }
 
   @Test

@@ -269,7 +269,9 @@ public final class Gateway {
 
   /** Returns the offsets of the queue and of a group in it, as a majority confirms them now. */
   public CompletableFuture<GetOffsetsResponse> readOffsets(LocalQueue queue, String consumerGroup) {
+    int queueGroupId = queue.metadata().groupId();
     return callLeader(
+            queueGroupId,
             new Call<>(
                 FrameType.GET_OFFSETS,
                 new GetOffsetsRequest(
@@ -277,7 +279,9 @@ public final class Gateway {
                 GetOffsetsResponse::decode))
         .thenApply(
             response -> {
-              offsetBases.recordResponse(queue, response);
+              if (queueGroupId == groupId) {
+                offsetBases.recordResponse(queue, response);
+              }
               return response;
             });
   }

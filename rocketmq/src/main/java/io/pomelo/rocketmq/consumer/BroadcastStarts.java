@@ -12,6 +12,7 @@ import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.cluster.LocalTopic;
 import io.pomelo.rocketmq.cluster.MessageQueue;
 import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.rocketmq.consumer.ClientPositions.Position;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
@@ -241,6 +242,24 @@ final class BroadcastStarts {
               }
             });
     return correction;
+  }
+
+  /** Like {@link HandoverGate#loadPendingKeys}, for a broadcast consumer. */
+  @Nullable CompletableFuture<Void> loadPendingKeys(
+      RemotingRequest request, Pull pull, Position position) {
+    if (!pull.isFromPushConsumer()
+        || !isBroadcast(pull.getSession(), request)
+        || request.getLong("commitOffset", 0) > 0
+        || position.broadcastHandedOverVersion == pull.getQueue().metadata().openedVersion()
+        || !HandoverGate.hasPredecessors(pull.getQueue())) {
+      return null;
+    }
+    History history = findHistory(pull.getSession(), gateway.getTopic(request.getTopic()));
+    return history == null
+        ? null
+        : loadReport(history, pull)
+            .thenCompose(
+                report -> BroadcastHandover.loadPendingKeys(gateway, pull, position, report));
   }
 
   private @Nullable CompletableFuture<Void> startCorrection(
@@ -505,7 +524,7 @@ final class BroadcastStarts {
   }
 
   /** A push or lite-pull consumer can pull from a node before its first heartbeat there. */
-  private static boolean isBroadcast(ClientSession session, RemotingRequest request) {
+  static boolean isBroadcast(ClientSession session, RemotingRequest request) {
     ConsumerData consumer = session.findConsumer(request.getGroup());
     return consumer == null
         ? !PullFilters.hasExpression(request) || Pull.isLitePull(request)

@@ -32,6 +32,9 @@ final class ClientPositions {
     /** The queue's end in the last response to a lite pull. */
     long endOffset = -1;
 
+    /** The client's offset, with its base, in the last pull since the queue was sealed. */
+    long sealedPullOffset = -1;
+
     /** When a lite-pull consumer's replay continues without a report of its progress. */
     OptionalLong pauseDeadlineNanos = OptionalLong.empty();
 
@@ -46,6 +49,9 @@ final class ClientPositions {
 
     /** Identifies the queue in which {@link HandoverGate} has found that no key waits. */
     long handedOverVersion = -1;
+
+    /** The same for {@link BroadcastHandover}. */
+    long broadcastHandedOverVersion = -1;
 
     boolean isUnused() {
       return !hasQueried && requestedOffset < 0 && reportedOffset < 0;

@@ -21,15 +21,21 @@ import java.util.stream.Collectors;
  * @param startAtEndMs when the consumer was created, if it subscribes to the topic at the latest
  * @param consumeTimesMs when the consumer last finished a message of each queue, or else began to
  *     read the queue; by this node's clock, and too late by up to the duration of the request
+ * @param orderlyOffsets the end of the finished messages in each queue, or 0; empty unless the
+ *     consumer is orderly
  */
 record ConsumerReport(
-    boolean isTimeout, long startAtEndMs, Map<MessageQueue, Long> consumeTimesMs) {
+    boolean isTimeout,
+    long startAtEndMs,
+    Map<MessageQueue, Long> consumeTimesMs,
+    Map<MessageQueue, Long> orderlyOffsets) {
   private static final int GET_CONSUMER_RUNNING_INFO = 307;
 
   // The response has objects as keys, so no JSON parser accepts it.
   private static final Pattern START_TIME = compileTimePattern("PROP_CONSUMER_START_TIMESTAMP");
   private static final Pattern PULL_TIME = compileTimePattern("lastPullTimestamp");
   private static final Pattern CONSUME_TIME = compileTimePattern("lastConsumeTimestamp");
+  private static final Pattern COMMIT_OFFSET = Pattern.compile("\"commitOffset\":(\\d{1,18})");
   private static final Pattern QUEUE_ENTRY =
       Pattern.compile(
           ClientOffsetTable.QUEUE.pattern() + ",\"topic\":\"([^\"{}]*+)\"\\}\"?:\\{([^{}]*+)\\}");
@@ -46,7 +52,7 @@ record ConsumerReport(
         .thenApply(
             response ->
                 response.code() == ResponseCode.SERVICE_NOT_AVAILABLE
-                    ? new ConsumerReport(true, Long.MAX_VALUE, Map.of())
+                    ? new ConsumerReport(true, Long.MAX_VALUE, Map.of(), Map.of())
                     : parseReport(
                         response.bodyParts().stream()
                             .map(part -> new String(part, StandardCharsets.UTF_8))
@@ -57,16 +63,19 @@ record ConsumerReport(
 
   static ConsumerReport parseReport(String body, String topic, long nowMs) {
     if (!body.contains("\"messageModel\":\"BROADCASTING\"")) {
-      return new ConsumerReport(false, Long.MAX_VALUE, Map.of());
+      return new ConsumerReport(false, Long.MAX_VALUE, Map.of(), Map.of());
     }
     long clockOffsetMs = nowMs - findLatestTimeMs(PULL_TIME, body).orElse(nowMs);
     Map<MessageQueue, Long> consumeTimesMs = new HashMap<>();
+    Map<MessageQueue, Long> offsets = new HashMap<>();
     for (Matcher entry = QUEUE_ENTRY.matcher(body); entry.find(); ) {
       OptionalLong timeMs = findLatestTimeMs(CONSUME_TIME, entry.group(4));
       if (entry.group(3).equals(topic) && timeMs.isPresent()) {
-        consumeTimesMs.put(
-            new MessageQueue(topic, entry.group(1), Integer.parseInt(entry.group(2))),
-            timeMs.getAsLong() + clockOffsetMs);
+        MessageQueue queue =
+            new MessageQueue(topic, entry.group(1), Integer.parseInt(entry.group(2)));
+        consumeTimesMs.put(queue, timeMs.getAsLong() + clockOffsetMs);
+        Matcher offset = COMMIT_OFFSET.matcher(entry.group(4));
+        offsets.put(queue, offset.find() ? Long.parseLong(offset.group(1)) : 0);
       }
     }
     OptionalLong startMs = findLatestTimeMs(START_TIME, body);
@@ -78,7 +87,8 @@ record ConsumerReport(
     return new ConsumerReport(
         false,
         startsAtEnd ? startMs.getAsLong() + Math.min(0, clockOffsetMs) : Long.MAX_VALUE,
-        consumeTimesMs);
+        consumeTimesMs,
+        body.contains("\"PROP_CONSUMEORDERLY\":\"true\"") ? offsets : Map.of());
   }
 
   private static Pattern compileTimePattern(String field) {

@@ -49,15 +49,26 @@ final class HandoverGate {
                     : CompletableFuture.completedFuture(List.<HandoverState>of()))
         .thenAccept(
             states -> {
-              if (states.stream().allMatch(HandoverState::isComplete)) {
+              if (applyStates(pull, states)) {
                 position.handedOverVersion = openedVersion;
-              } else if (states.stream().anyMatch(HandoverState::hasBacklog)) {
-                pull.setPendingKeys(_ -> true);
-              } else {
-                Set<Integer> keys = new HashSet<>();
-                states.forEach(state -> keys.addAll(state.listPendingKeys()));
-                pull.setPendingKeys(keys::contains);
               }
             });
+  }
+
+  /**
+   * Gives {@code pull} the pending keys of its predecessors, and returns whether there are none.
+   */
+  static boolean applyStates(Pull pull, List<HandoverState> states) {
+    if (states.stream().allMatch(HandoverState::isComplete)) {
+      return true;
+    }
+    if (states.stream().anyMatch(HandoverState::hasBacklog)) {
+      pull.setPendingKeys(_ -> true);
+    } else {
+      Set<Integer> keys = new HashSet<>();
+      states.forEach(state -> keys.addAll(state.listPendingKeys()));
+      pull.setPendingKeys(keys::contains);
+    }
+    return false;
   }
 }

@@ -236,6 +236,15 @@ final class OffsetTracker {
     }
   }
 
+  /** Notes a pull of a sealed queue, and returns whether its offset differs from the last one's. */
+  boolean recordSealedPull(
+      ClientSession session, String group, LocalQueue queue, long clientOffset) {
+    Position position = positions.getPosition(session, group, queue);
+    boolean hasChanged = position.sealedPullOffset != clientOffset;
+    position.sealedPullOffset = clientOffset;
+    return hasChanged;
+  }
+
   /** Notes the offset at which the response to {@code pull} lets the client continue. */
   void recordResponse(Pull pull) {
     Position position = getPosition(pull);
@@ -403,6 +412,7 @@ final class OffsetTracker {
     ConsumerData consumer = origin.session().findConsumer(origin.group());
     // A start would create a subscription, which a broadcast consumer never advances.
     if (consumer == null || !consumer.isClustering()) {
+      position.broadcastHandedOverVersion = -1;
       return;
     }
     if (!consumer.isPushConsumer()) {

@@ -13,6 +13,7 @@ import io.pomelo.rocketmq.cluster.LocatedMessage;
 import io.pomelo.rocketmq.cluster.MessageReader;
 import io.pomelo.rocketmq.cluster.MessageReader.FetchedRange;
 import io.pomelo.rocketmq.cluster.OffsetBases;
+import io.pomelo.rocketmq.consumer.ClientPositions.Position;
 import io.pomelo.rocketmq.consumer.RestoredOffsets.ResolvedOffset;
 import io.pomelo.rocketmq.message.EncodedMessage;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
@@ -54,6 +55,7 @@ final class PullService {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration REPLACED_QUEUES_WAIT = Duration.ofSeconds(1);
+  private static final Duration PREDECESSOR_WAIT = Duration.ofMillis(500);
 
   /** The share of the cache's size that allows for one more unanswered pull. */
   private static final int CACHE_BYTES_PER_PULL = 128;
@@ -201,14 +203,16 @@ final class PullService {
     pullCount++;
     CompletableFuture<Void> correction =
         broadcastStarts.correctFirstPull(request, pull, offsets.getTracker());
-    CompletableFuture<Void> keys =
-        HandoverGate.loadPendingKeys(gateway, pull, offsets.getTracker().getPosition(pull));
-    if (seek == null && correction == null && keys == null) {
+    Position position = offsets.getTracker().getPosition(pull);
+    CompletableFuture<Void> keys = HandoverGate.loadPendingKeys(gateway, pull, position);
+    CompletableFuture<Void> broadcastKeys =
+        broadcastStarts.loadPendingKeys(request, pull, position);
+    if (seek == null && correction == null && keys == null && broadcastKeys == null) {
       servePull(pull);
     } else {
       var _ =
           CompletableFuture.allOf(
-                  Stream.of(seek, correction, keys)
+                  Stream.of(seek, correction, keys, broadcastKeys)
                       .filter(Objects::nonNull)
                       .toArray(CompletableFuture<?>[]::new))
               .whenComplete(
@@ -229,14 +233,25 @@ final class PullService {
 
   /**
    * A lite-pull consumer blocks one of its few threads in each pull, and routes list replaced
-   * queues forever. All those of a topic therefore share one short wait.
+   * queues forever. All those of a topic therefore share one short wait. A broadcast push consumer
+   * notes that it is at a sealed queue's end only when a pull returns, and {@link
+   * BroadcastHandover} waits for that.
    */
   private Duration computeWait(
       RemotingRequest request, ClientSession session, @Nullable LocalQueue queue) {
     Duration wait = Pull.readWait(request);
-    if ((queue != null && !queue.metadata().isSealed())
-        || Pull.isFromPushConsumer(request, session)) {
+    if (queue != null && !queue.metadata().isSealed()) {
       return wait;
+    }
+    if (Pull.isFromPushConsumer(request, session)) {
+      boolean mayDelaySuccessors =
+          queue != null
+              && BroadcastStarts.isBroadcast(session, request)
+              && offsets
+                  .getTracker()
+                  .recordSealedPull(
+                      session, request.getGroup(), queue, request.getLong("queueOffset"));
+      return mayDelaySuccessors && PREDECESSOR_WAIT.compareTo(wait) < 0 ? PREDECESSOR_WAIT : wait;
     }
     LocalTopic topic = gateway.getTopic(request.getTopic());
     int replacedCount = topic.getQueues().getLast().getNumber() + 1 - topic.getOpenQueueCount();
