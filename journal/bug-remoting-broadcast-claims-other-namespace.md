@@ -5,3 +5,10 @@
 - **Cause:** Broadcast consumers keep the instance name `DEFAULT`, so they share one `MQClientInstance`, whose `NamespaceRpcHook` states the first one's
   namespace in every request. A route query claimed its topic for that namespace, and a heartbeat its groups.
 - **Test:** `NamespaceTest#broadcastConsumersOfOneProcessKeepTheirOwnNamespaces`.
+  It failed without the fix.
+- **Fix:** A route query neither claims nor checks a namespace. Sends and heartbeats make the claims, and a broadcast consumer is first asked for its own
+  namespace (request 307), which then applies to its requests.
+- **Elsewhere:** Producers and clustering consumers get an instance of their own, unless the application gives them one instance name.
+- **Cost:** One request for each connection and broadcast consumer with a namespace. A topic's first send waits for the controller, instead of its route query.
+- **Remaining case, by reading:** A consumer that reads an unowned topic without having claimed it, as a pull consumer without registered topics does, gets the messages
+  of the second after another namespace's claim.

@@ -124,10 +124,13 @@ public final class RocketMqAdapter {
     hosts.addConnection(RemotingConnection.serveChannel(channel, login, budgets, dispatcher));
   }
 
-  /** The client's route query has claimed the topic, and its heartbeat the consumer group. */
+  /**
+   * Sends and heartbeats make the claims. A route query is not checked, because it may be that of a
+   * broadcast consumer with another namespace.
+   */
   private void checkNamespace(RemotingRequest request) {
-    String namespace = request.getNamespace();
-    if (!namespace.isEmpty()) {
+    String namespace = sessions.resolveNamespace(request);
+    if (!namespace.isEmpty() && request.getCode() != RequestCode.GET_ROUTEINFO_BY_TOPIC) {
       gateway.getNamespaces().checkNamespace(namespace, request.getTopic());
       if (request.getCode().getAction() == RequestCode.Action.CONSUME) {
         gateway

@@ -6,12 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.pomelo.client.AdminClient;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.compatibility.TestCluster;
-import io.pomelo.protocol.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
-import org.apache.rocketmq.client.exception.MQClientException;
+import org.apache.rocketmq.client.exception.MQBrokerException;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.client.producer.LocalTransactionState;
 import org.apache.rocketmq.client.producer.TransactionListener;
@@ -41,7 +40,8 @@ class NamespaceTest extends Scenario {
     DefaultMQProducer staging = startProducer("staging", new DefaultMQProducer(group));
 
     assertThatThrownBy(() -> staging.send(createMessage("refused")))
-        .isInstanceOf(MQClientException.class);
+        .isInstanceOf(MQBrokerException.class)
+        .hasMessageContaining("belongs to namespace 'production'");
 
     admin.changeTopicAttributes(topic, Map.of("namespace", "*"));
     awaitAssertion(() -> staging.send(createMessage("staging")));
@@ -93,7 +93,6 @@ class NamespaceTest extends Scenario {
 
   /** Broadcast consumers of one process share a connection, which states the first's namespace. */
   @Test
-  @ExpectedFailure(bug = "remoting-broadcast-claims-other-namespace", message = "attributes")
   void broadcastConsumersOfOneProcessKeepTheirOwnNamespaces() throws Exception {
     String stagingTopic = createName("topic");
     admin.createTopic(stagingTopic, TestCluster.getBrokerCount());

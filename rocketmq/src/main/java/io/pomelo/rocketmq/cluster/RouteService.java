@@ -6,7 +6,6 @@ import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
-import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
@@ -64,26 +63,13 @@ public final class RouteService {
   }
 
   public void registerHandlers(RequestDispatcher dispatcher) {
-    dispatcher.registerHandler(RequestCode.GET_ROUTEINFO_BY_TOPIC, this::queryRoute);
+    dispatcher.registerHandler(
+        RequestCode.GET_ROUTEINFO_BY_TOPIC,
+        request -> loadRoute(request.getTopic(), request.getConnection()));
     dispatcher.registerHandler(
         RequestCode.GET_BROKER_CLUSTER_INFO,
         request -> describeCluster(request.getConnection().getRemoteAddress()));
     dispatcher.registerSynchronousHandler(RequestCode.GET_BROKER_RUNTIME_INFO, _ -> describeNode());
-  }
-
-  /**
-   * A client needs the route for any other request, so this is where its namespace claims a topic.
-   */
-  private CompletableFuture<RemotingResponse> queryRoute(RemotingRequest request) {
-    String topic = request.getTopic();
-    String namespace = CLUSTER_ROUTE_NAMES.contains(topic) ? "" : request.getNamespace();
-    return loadRoute(topic, request.getConnection())
-        .thenCompose(
-            route ->
-                gateway
-                    .getNamespaces()
-                    .claimTopic(request.getPrincipal(), namespace, topic)
-                    .thenApply(_ -> route));
   }
 
   private CompletableFuture<RemotingResponse> loadRoute(

@@ -126,6 +126,11 @@ public final class SendService {
     }
     return gateway
         .awaitPeerClocks()
+        .thenCompose(
+            _ ->
+                gateway
+                    .getNamespaces()
+                    .claimTopic(request.getPrincipal(), request.getNamespace(), send.topic()))
         .thenCompose(_ -> gateway.loadMetadataWithTopic(send.topic()))
         .thenCompose(
             metadata ->

@@ -30,6 +30,7 @@ public final class ClientSession {
   private final long connectionId = ThreadLocalRandom.current().nextLong();
   private final Map<String, Map<String, Long>> subscriptionTimesByGroup = new HashMap<>();
   private final Map<String, Long> layoutVersionsByTopic = new HashMap<>();
+  private final Map<String, String> namespacesByGroup = new HashMap<>();
   private String clientId = "";
   private long holderId = CommitOffsetsRequest.NO_HOLDER;
   private String namespace = "";
@@ -85,6 +86,14 @@ public final class ClientSession {
 
   public String getNamespace() {
     return namespace;
+  }
+
+  /**
+   * Returns the namespaces that broadcast consumers have reported. Those of one process share a
+   * connection, whose requests all state the namespace of the first.
+   */
+  Map<String, String> getNamespacesByGroup() {
+    return namespacesByGroup;
   }
 
   void setNamespace(String namespace) {

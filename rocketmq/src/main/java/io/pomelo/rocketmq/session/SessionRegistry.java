@@ -20,6 +20,7 @@ import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.remoting.ResponseCode;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +65,9 @@ public final class SessionRegistry {
   private static final int MAX_GROUPS_PER_CONNECTION = 1024;
 
   private static final Duration FILTER_REFRESH_INTERVAL = Duration.ofSeconds(2);
+
+  private static final Pattern REPORTED_NAMESPACE =
+      Pattern.compile("\"namespaceV2\":\"([^\"]{1," + Limits.MAX_NAME_LENGTH + "})");
 
   private final Gateway gateway;
   private final SessionBudget budget;
@@ -114,6 +119,25 @@ public final class SessionRegistry {
     session.setNamespace(request.getNamespace());
     session.setPrincipal(request.getPrincipal());
     return session;
+  }
+
+  /**
+   * Returns the namespace of the consumer that has sent {@code request}, or else the stated one.
+   */
+  public String resolveNamespace(RemotingRequest request) {
+    ClientSession session =
+        request.getNamespace().isEmpty() ? null : sessions.get(request.getConnection());
+    if (session != null) {
+      for (Map.Entry<String, String> reported : session.getNamespacesByGroup().entrySet()) {
+        ConsumerData consumer = session.findConsumer(reported.getKey());
+        if (request.getGroup().isEmpty()
+            ? consumer != null && consumer.subscriptionTable().containsKey(request.getTopic())
+            : request.getGroup().equals(reported.getKey())) {
+          return reported.getValue();
+        }
+      }
+    }
+    return request.getNamespace();
   }
 
   public boolean hasSessions() {
@@ -283,10 +307,13 @@ public final class SessionRegistry {
     session.getDenialsByGroup().clear();
     session.getDenialsByGroup().putAll(refusalsByGroup);
     consumers.keySet().removeAll(refusalsByGroup.keySet());
+    session.getNamespacesByGroup().keySet().retainAll(consumers.keySet());
+    List<ConsumerData> declared = List.copyOf(consumers.values());
     consumers.values().removeIf(consumer -> !authorizeConsumer(session, consumer));
     boolean hasNewGroup = !session.getConsumersByGroup().keySet().containsAll(consumers.keySet());
     retainGroups(session, producerGroups, consumers.keySet());
     consumers.values().forEach(consumer -> addConsumer(session, consumer));
+    declared.forEach(consumer -> verifyNamespace(session, consumer));
     session.removeUnusedLayoutVersions();
     PomeloException refusal = refusalsByGroup.values().stream().findAny().orElse(null);
     for (String group : producerGroups) {
@@ -304,7 +331,7 @@ public final class SessionRegistry {
                 List.copyOf(consumers.keySet()),
                 group ->
                     createRetryTopic(group)
-                        .thenCompose(_ -> claimGroup(session, group))
+                        .thenCompose(_ -> claimNames(session, group))
                         .thenCompose(_ -> storeMessageModel(group)))
             .thenApply(_ -> response);
     return hasNewGroup
@@ -312,10 +339,71 @@ public final class SessionRegistry {
         : CompletableFuture.completedFuture(response);
   }
 
-  private CompletableFuture<?> claimGroup(ClientSession session, String group) {
-    return gateway
-        .getNamespaces()
-        .claimGroup(session.getPrincipal(), session.getNamespace(), group);
+  /** Asks a broadcast consumer for its own namespace, and then authorizes it again. */
+  private void verifyNamespace(ClientSession session, ConsumerData consumer) {
+    String group = consumer.groupName();
+    if (session.getNamespace().isEmpty()
+        || consumer.isClustering()
+        || session.getNamespacesByGroup().containsKey(group)) {
+      return;
+    }
+    PomeloException denial = session.getDenialsByGroup().get(group);
+    var _ =
+        session
+            .getConnection()
+            .sendRequest(
+                RequestCode.GET_CONSUMER_RUNNING_INFO.getCode(),
+                Map.of(
+                    "consumerGroup",
+                    group,
+                    "clientId",
+                    session.getClientId(),
+                    "jstackEnable",
+                    "false"))
+            .thenAccept(
+                report -> {
+                  // A later heartbeat replaces the denial, and an unregistration removes it.
+                  if (report.code() != ResponseCode.SUCCESS
+                      || !session.getConnection().isOpen()
+                      || !(consumer.equals(session.findConsumer(group))
+                          || session.getDenialsByGroup().remove(group, denial))) {
+                    return;
+                  }
+                  session.getNamespacesByGroup().put(group, parseNamespace(report));
+                  if (authorizeConsumer(session, consumer)) {
+                    addConsumer(session, consumer);
+                    sendNotification(session, group);
+                    var _ = claimNames(session, group);
+                  } else {
+                    removeConsumer(session, group, /* mayReconnect= */ false);
+                  }
+                });
+  }
+
+  private static String parseNamespace(RemotingResponse report) {
+    return report.bodyParts().stream()
+        .flatMap(
+            part -> REPORTED_NAMESPACE.matcher(new String(part, StandardCharsets.UTF_8)).results())
+        .map(match -> match.group(1))
+        .findFirst()
+        .orElse("");
+  }
+
+  /** A broadcast consumer claims nothing until it has reported its own namespace. */
+  private CompletableFuture<?> claimNames(ClientSession session, String group) {
+    ConsumerData consumer = session.findConsumer(group);
+    if (session.getNamespace().isEmpty() || consumer == null) {
+      return CompletableFuture.allOf();
+    }
+    String namespace =
+        session
+            .getNamespacesByGroup()
+            .getOrDefault(group, consumer.isClustering() ? session.getNamespace() : "");
+    TopicNamespaces namespaces = gateway.getNamespaces();
+    return LeaderRequests.runForEach(
+            List.copyOf(consumer.subscriptionTable().keySet()),
+            topic -> namespaces.claimTopic(session.getPrincipal(), namespace, topic))
+        .thenCompose(_ -> namespaces.claimGroup(session.getPrincipal(), namespace, group));
   }
 
   private CompletableFuture<Void> createRetryTopic(String group) {
@@ -359,11 +447,12 @@ public final class SessionRegistry {
     try {
       session.getPrincipal().checkPermission(Privilege.CONSUMER_GROUP, consumer.groupName());
       TopicNamespaces namespaces = gateway.getNamespaces();
-      namespaces.checkNamespace(
-          session.getNamespace(), TopicNames.getRetryTopic(consumer.groupName()));
+      String namespace =
+          session.getNamespacesByGroup().getOrDefault(consumer.groupName(), session.getNamespace());
+      namespaces.checkNamespace(namespace, TopicNames.getRetryTopic(consumer.groupName()));
       for (String topic : consumer.subscriptionTable().keySet()) {
         session.getPrincipal().checkPermission(Privilege.CONSUME, topic);
-        namespaces.checkNamespace(session.getNamespace(), topic);
+        namespaces.checkNamespace(namespace, topic);
       }
       return true;
     } catch (PomeloException denial) {
@@ -375,7 +464,10 @@ public final class SessionRegistry {
   private RemotingResponse handleUnregistration(RemotingRequest request) {
     ClientSession session = getSession(request);
     removeProducer(session, request.getString("producerGroup", ""));
-    removeConsumer(session, request.getString("consumerGroup", ""), /* mayReconnect= */ false);
+    String group = request.getString("consumerGroup", "");
+    session.getDenialsByGroup().remove(group);
+    session.getNamespacesByGroup().remove(group);
+    removeConsumer(session, group, /* mayReconnect= */ false);
     return RemotingResponse.EMPTY;
   }
 
