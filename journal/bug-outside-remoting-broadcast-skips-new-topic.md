@@ -15,4 +15,8 @@
   `NewTopicBroadcastTest#consumerThatPrecedesItsTopicReceivesAllMessages` and `OffsetSequenceTest#broadcastConsumerOfANewTopicStartsAtItsStartTime` test this.
   The latter got no message in one run with this fix, while nodes stalled for over 2.5 s, and in one of two with an earlier attempt; 172 further runs passed.
   Unconfirmed: a stalled node answers with only the corrected offset, which the test now follows as a client does.
+- **An unreachable broker group:** A consumer that started during a group's outage skipped that group's messages until its first heartbeat there. If no earlier
+  heartbeat of the connection lacked the topic, and the report shows that the consumer already reads it in another broker group, the consumer's start now counts.
+  `OffsetSequenceTest#broadcastConsumerThatReachesABrokerGroupLateStartsAtItsSubscription` failed without this. It costs one report for each connection and topic,
+  and can deliver the messages between a consumer's creation and its subscription.
 - **Limit:** A client that finds the topic over 60 s after its first message, which default intervals do not allow, starts at its heartbeat.

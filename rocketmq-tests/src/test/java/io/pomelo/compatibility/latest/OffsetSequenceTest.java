@@ -561,6 +561,40 @@ class OffsetSequenceTest extends Scenario {
     assertThat(pullBodies(0)).containsExactly("paid");
   }
 
+  @Test
+  void broadcastConsumerThatReachesABrokerGroupLateStartsAtItsSubscription() throws Exception {
+    sendMessages(1);
+    // A queue whose messages are all from the last 60 s counts as new.
+    Thread.sleep(62_000);
+    ConsumerRunningInfo info = new ConsumerRunningInfo();
+    info.getProperties().put("consumeFromWhere", "CONSUME_FROM_LAST_OFFSET");
+    info.getProperties().put("messageModel", BROADCASTING);
+    info.getSubscriptionSet().add(new SubscriptionData(topic, "*"));
+    info.getProperties()
+        .put(ConsumerRunningInfo.PROP_CONSUMER_START_TIMESTAMP, "" + System.currentTimeMillis());
+    assertSuccess(
+        consumer.invokeRequest(RequestCode.HEART_BEAT, Map.of(), "{\"clientID\":\"member\"}"));
+    sendMessages(3);
+    // A start includes the messages of its own millisecond.
+    Thread.sleep(5);
+    ProcessQueueInfo otherQueue = new ProcessQueueInfo();
+    otherQueue.setCommitOffset(1);
+    otherQueue.setLastConsumeTimestamp(System.currentTimeMillis());
+    info.getMqTable().put(new MessageQueue(topic, "group-1", 0), otherQueue);
+    consumer.setResponseBody(RequestCode.GET_CONSUMER_RUNNING_INFO, info.encode());
+    sendHeartbeat(PUSH, BROADCASTING);
+    sendMessages(1);
+    queryEndOffset();
+
+    assertThat(pullBodies(5)).as("messages since a later heartbeat added the topic").hasSize(1);
+
+    reconnectConsumer();
+    consumer.setResponseBody(RequestCode.GET_CONSUMER_RUNNING_INFO, info.encode());
+    sendHeartbeat(PUSH, BROADCASTING);
+    queryEndOffset();
+    assertThat(pullBodies(5)).as("messages since the consumer's start").hasSize(4);
+  }
+
   private void setOrderlyBroadcastReport(long firstQueueOffset) {
     ConsumerRunningInfo info = new ConsumerRunningInfo();
     info.getProperties().put("messageModel", BROADCASTING);

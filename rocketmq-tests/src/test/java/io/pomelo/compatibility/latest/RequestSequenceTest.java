@@ -78,7 +78,8 @@ class RequestSequenceTest extends Scenario {
     first.close();
 
     assertThat(tryLock(second, "other")).isFalse();
-    commitOffset(second, 4);
+    assertThat(second.invokeRequest(createCommit(4)).getCode())
+        .isEqualTo(ResponseCode.ILLEGAL_OPERATION);
     assertThat(queryOffset(second).getExtFields()).containsEntry("offset", "2");
 
     RawClient reconnected = addResource(new RawClient(2));

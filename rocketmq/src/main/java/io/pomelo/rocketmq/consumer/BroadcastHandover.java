@@ -28,7 +28,7 @@ final class BroadcastHandover {
       return CompletableFuture.allOf();
     }
     CompletableFuture<List<HandoverState>> states =
-        report.orderlyOffsets().isEmpty()
+        !report.isOrderly() || report.offsets().isEmpty()
             ? CompletableFuture.completedFuture(List.of())
             : readStates(gateway, queue, report);
     return states.thenAccept(
@@ -57,7 +57,7 @@ final class BroadcastHandover {
 
   private static CompletableFuture<HandoverState> addBacklog(
       Gateway gateway, LocalQueue predecessor, HandoverState state, ConsumerReport report) {
-    long clientOffset = report.orderlyOffsets().getOrDefault(predecessor.toMessageQueue(), 0L);
+    long clientOffset = report.offsets().getOrDefault(predecessor.toMessageQueue(), 0L);
     return gateway
         .readOffsets(predecessor, "")
         .thenApply(

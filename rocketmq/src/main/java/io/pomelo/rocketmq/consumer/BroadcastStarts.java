@@ -326,25 +326,36 @@ final class BroadcastStarts {
   }
 
   /**
-   * A client sends no heartbeat to a broker group before it has the route of a topic there. If the
-   * queue's messages are too recent for that, the client is asked when its consumer started.
+   * A client sends no heartbeat to a broker group before it has the route of a topic there, or
+   * while it cannot reach the group. If that may have delayed the heartbeat, the consumer's start
+   * counts instead.
    */
   private CompletableFuture<Long> loadSubscriptionTimeMs(History history, Pull pull) {
     long heartbeatMs =
         pull.getSession().getSubscriptionTimeMs(pull.getGroup(), pull.getQueue().topic().name());
-    long minTimeMs = Math.min(heartbeatMs, gateway.getWallTimeMs()) - SUBSCRIPTION_TIME_MARGIN_MS;
+    long contactMs = Math.min(heartbeatMs, gateway.getWallTimeMs());
+    long minTimeMs = contactMs - SUBSCRIPTION_TIME_MARGIN_MS;
     return reader
         .searchReplayOffset(pull.getQueue(), minTimeMs)
         .thenCompose(
             offset ->
                 offset > 0
+                        && pull.getSession()
+                            .hasSubscribedLate(pull.getGroup(), pull.getQueue().topic().name())
                     ? CompletableFuture.completedFuture(heartbeatMs)
                     : loadReport(history, pull)
                         .thenApply(
-                            report ->
-                                report.isTimeout()
-                                    ? minTimeMs
-                                    : Math.min(heartbeatMs, report.startAtEndMs())));
+                            report -> {
+                              if (offset > 0
+                                  && !report.hasStartedElsewhere(
+                                      pull.getQueue().toMessageQueue().brokerName(),
+                                      contactMs - SEARCH_MARGIN_MS)) {
+                                return heartbeatMs;
+                              }
+                              return report.isTimeout()
+                                  ? minTimeMs
+                                  : Math.min(heartbeatMs, report.startAtEndMs());
+                            }));
   }
 
   /**

@@ -21,14 +21,14 @@ import java.util.stream.Collectors;
  * @param startAtEndMs when the consumer was created, if it subscribes to the topic at the latest
  * @param consumeTimesMs when the consumer last finished a message of each queue, or else began to
  *     read the queue; by this node's clock, and too late by up to the duration of the request
- * @param orderlyOffsets the end of the finished messages in each queue, or 0; empty unless the
- *     consumer is orderly
+ * @param offsets the end of the finished messages in each queue, or 0
  */
 record ConsumerReport(
     boolean isTimeout,
     long startAtEndMs,
     Map<MessageQueue, Long> consumeTimesMs,
-    Map<MessageQueue, Long> orderlyOffsets) {
+    Map<MessageQueue, Long> offsets,
+    boolean isOrderly) {
   private static final int GET_CONSUMER_RUNNING_INFO = 307;
 
   // The response has objects as keys, so no JSON parser accepts it.
@@ -52,7 +52,7 @@ record ConsumerReport(
         .thenApply(
             response ->
                 response.code() == ResponseCode.SERVICE_NOT_AVAILABLE
-                    ? new ConsumerReport(true, Long.MAX_VALUE, Map.of(), Map.of())
+                    ? new ConsumerReport(true, Long.MAX_VALUE, Map.of(), Map.of(), false)
                     : parseReport(
                         response.bodyParts().stream()
                             .map(part -> new String(part, StandardCharsets.UTF_8))
@@ -61,9 +61,20 @@ record ConsumerReport(
                         gateway.getWallTimeMs()));
   }
 
+  /**
+   * Returns whether the consumer has an offset in a queue of another broker group than {@code
+   * brokerName}, or had such a queue before {@code timeMs}.
+   */
+  boolean hasStartedElsewhere(String brokerName, long timeMs) {
+    return consumeTimesMs.entrySet().stream()
+        .filter(entry -> !entry.getKey().brokerName().equals(brokerName))
+        .anyMatch(
+            entry -> entry.getValue() < timeMs || offsets.getOrDefault(entry.getKey(), 0L) > 0);
+  }
+
   static ConsumerReport parseReport(String body, String topic, long nowMs) {
     if (!body.contains("\"messageModel\":\"BROADCASTING\"")) {
-      return new ConsumerReport(false, Long.MAX_VALUE, Map.of(), Map.of());
+      return new ConsumerReport(false, Long.MAX_VALUE, Map.of(), Map.of(), false);
     }
     long clockOffsetMs = nowMs - findLatestTimeMs(PULL_TIME, body).orElse(nowMs);
     Map<MessageQueue, Long> consumeTimesMs = new HashMap<>();
@@ -88,7 +99,8 @@ record ConsumerReport(
         false,
         startsAtEnd ? startMs.getAsLong() + Math.min(0, clockOffsetMs) : Long.MAX_VALUE,
         consumeTimesMs,
-        body.contains("\"PROP_CONSUMEORDERLY\":\"true\"") ? offsets : Map.of());
+        offsets,
+        body.contains("\"PROP_CONSUMEORDERLY\":\"true\""));
   }
 
   private static Pattern compileTimePattern(String field) {

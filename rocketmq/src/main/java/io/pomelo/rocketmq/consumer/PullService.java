@@ -29,6 +29,7 @@ import io.pomelo.rocketmq.session.TopicFilter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -163,12 +164,12 @@ final class PullService {
       return start.apply(resolution.resultNow());
     }
     return countWhilePending(resolution)
-        .handle(
-            (resolved, failure) ->
-                failure == null
-                    ? start.apply(resolved)
-                    : answerUnresolvedPull(request, session, failure))
-        .thenCompose(Function.identity());
+        .handle((_, failure) -> Optional.ofNullable(failure))
+        .thenCompose(
+            failure ->
+                failure.isEmpty()
+                    ? start.apply(resolution.resultNow())
+                    : answerUnresolvedPull(request, session, failure.get()));
   }
 
   /** Like {@link #redirectToMaster}, a response without messages keeps the client's offset. */

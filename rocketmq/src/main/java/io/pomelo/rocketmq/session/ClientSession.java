@@ -35,6 +35,7 @@ public final class ClientSession {
   private long holderId = CommitOffsetsRequest.NO_HOLDER;
   private String namespace = "";
   private long precedingLockPosition;
+  private long firstHeartbeatMs = Long.MAX_VALUE;
   private int version;
   private Principal principal;
 
@@ -56,6 +57,15 @@ public final class ClientSession {
     return subscriptionTimesByGroup
         .getOrDefault(group, Map.of())
         .getOrDefault(topic, Long.MAX_VALUE);
+  }
+
+  /** Returns whether one of the connection's heartbeats has lacked the group's topic. */
+  public boolean hasSubscribedLate(String group, String topic) {
+    return getSubscriptionTimeMs(group, topic) > firstHeartbeatMs;
+  }
+
+  void recordHeartbeat(long nowMs) {
+    firstHeartbeatMs = Math.min(firstHeartbeatMs, nowMs);
   }
 
   /** Dates the group's new {@code topics} at {@code nowMs}, and forgets its other topics. */

@@ -314,6 +314,7 @@ public final class SessionRegistry {
     retainGroups(session, producerGroups, consumers.keySet());
     consumers.values().forEach(consumer -> addConsumer(session, consumer));
     declared.forEach(consumer -> verifyNamespace(session, consumer));
+    session.recordHeartbeat(gateway.getWallTimeMs());
     session.removeUnusedLayoutVersions();
     PomeloException refusal = refusalsByGroup.values().stream().findAny().orElse(null);
     for (String group : producerGroups) {
