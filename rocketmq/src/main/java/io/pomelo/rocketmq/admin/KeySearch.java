@@ -25,10 +25,15 @@ import java.util.concurrent.TimeUnit;
 /**
  * One search for the messages with a given {@code KEYS} entry or unique key. Only order keys are
  * indexed, so after trying that index it scans the queues from their newest messages, for a limited
- * time.
+ * time. The offsets of the requested time range come first. A client discards any error, so it
+ * cannot be told of an incomplete scan.
  */
 final class KeySearch {
   private static final long MAX_SCAN_SECONDS = 5;
+
+  /** Applies while nothing is found. A client waits for 18 s. */
+  private static final long MAX_EMPTY_SCAN_SECONDS = 15;
+
   private static final int MAX_RESULT_COUNT = 64;
   private static final int MAX_RESULT_BYTES = 8 << 20;
   private static final int WINDOW_MESSAGES = 512;
@@ -36,9 +41,10 @@ final class KeySearch {
 
   /**
    * Of the offsets from {@code startOffset}, those from {@code nextOffset} to {@code endOffset} are
-   * next.
+   * next. Later windows continue down to {@code minOffset}.
    */
-  private record Window(Row row, long startOffset, long nextOffset, long endOffset) {}
+  private record Window(
+      Row row, long minOffset, long startOffset, long nextOffset, long endOffset) {}
 
   private final Gateway gateway;
   private final MessageReader reader;
@@ -47,8 +53,12 @@ final class KeySearch {
   private final int maxCount;
   private final long fromMs;
   private final long toMs;
-  private final long deadlineNanos;
+  private final long startNanos;
   private final ArrayDeque<Window> windows = new ArrayDeque<>();
+
+  /** These lie outside the time range, but can have timers and transactions with a time in it. */
+  private final ArrayDeque<Window> deferredWindows = new ArrayDeque<>();
+
   private final Map<Long, byte[]> matchesByPosition = new TreeMap<>();
   private long resultBytes;
 
@@ -60,11 +70,12 @@ final class KeySearch {
     maxCount = Math.clamp(request.getLong("maxNum"), 1, MAX_RESULT_COUNT);
     fromMs = request.getLong("beginTimestamp");
     toMs = Math.min(request.getLong("endTimestamp"), Long.MAX_VALUE - 1) + 1;
-    deadlineNanos = gateway.getMonotonicNanos() + TimeUnit.SECONDS.toNanos(MAX_SCAN_SECONDS);
+    startNanos = gateway.getMonotonicNanos();
   }
 
   CompletableFuture<RemotingResponse> searchQueues(List<Row> rows) {
-    rows.forEach(row -> addWindow(row, row.offsets().endOffset()));
+    rows.forEach(
+        row -> addWindow(windows, row, row.offsets().startOffset(), row.offsets().endOffset()));
     long keyHash = KeyHash.hashKey(key.getBytes(UTF_8));
     List<Row> keyRows =
         rows.stream()
@@ -81,32 +92,66 @@ final class KeySearch {
         .thenApply(_ -> createResponse());
   }
 
-  private void addWindow(Row row, long endOffset) {
-    long startOffset = Math.max(row.offsets().startOffset(), endOffset - WINDOW_MESSAGES);
+  private static void addWindow(
+      ArrayDeque<Window> target, Row row, long minOffset, long endOffset) {
+    long startOffset = Math.max(minOffset, endOffset - WINDOW_MESSAGES);
     if (startOffset < endOffset) {
-      windows.addLast(new Window(row, startOffset, startOffset, endOffset));
+      target.addLast(new Window(row, minOffset, startOffset, startOffset, endOffset));
     }
   }
 
   private CompletableFuture<Boolean> scanNextWindow() {
-    if (windows.isEmpty() || isFull() || gateway.getMonotonicNanos() - deadlineNanos >= 0) {
+    ArrayDeque<Window> source = windows.isEmpty() ? deferredWindows : windows;
+    long maxSeconds = matchesByPosition.isEmpty() ? MAX_EMPTY_SCAN_SECONDS : MAX_SCAN_SECONDS;
+    if (source.isEmpty()
+        || isFull()
+        || gateway.getMonotonicNanos() - startNanos >= TimeUnit.SECONDS.toNanos(maxSeconds)) {
       return CompletableFuture.completedFuture(false);
     }
-    Window window = windows.remove();
+    Window window = source.remove();
+    Row row = window.row();
     return reader
-        .fetchRange(window.row().queue(), window.nextOffset(), window.endOffset(), FETCH_BYTES)
-        .thenApply(
+        .fetchRange(row.queue(), window.nextOffset(), window.endOffset(), FETCH_BYTES)
+        .thenCompose(
             range -> {
-              collectMatches(window.row(), range.messages());
+              collectMatches(row, range.messages());
               if (range.endOffset() < window.endOffset()) {
-                windows.addFirst(
+                source.addFirst(
                     new Window(
-                        window.row(), window.startOffset(), range.endOffset(), window.endOffset()));
+                        row,
+                        window.minOffset(),
+                        window.startOffset(),
+                        range.endOffset(),
+                        window.endOffset()));
+              } else if (window.endOffset() == row.offsets().endOffset()
+                  && window.minOffset() < window.startOffset()) {
+                return divideByTime(row, window.startOffset());
               } else {
-                addWindow(window.row(), window.startOffset());
+                addWindow(source, row, window.minOffset(), window.startOffset());
               }
-              return true;
-            });
+              return CompletableFuture.allOf();
+            })
+        .thenApply(_ -> true);
+  }
+
+  /** Adds the windows below {@code endOffset}. A queue of one window needs no search. */
+  private CompletableFuture<Void> divideByTime(Row row, long endOffset) {
+    CompletableFuture<Long> rangeStart =
+        fromMs <= 0
+            ? CompletableFuture.completedFuture(row.offsets().startOffset())
+            : reader.searchOffset(row.queue(), fromMs);
+    CompletableFuture<Long> rangeEnd =
+        toMs > gateway.getWallTimeMs()
+            ? CompletableFuture.completedFuture(endOffset)
+            : reader.searchOffset(row.queue(), toMs);
+    return rangeStart.thenAcceptBoth(
+        rangeEnd,
+        (start, end) -> {
+          addWindow(windows, row, start, Math.min(end, endOffset));
+          addWindow(deferredWindows, row, Math.max(start, end), endOffset);
+          // A search by time can pass the messages of a producer whose clock is far ahead.
+          addWindow(deferredWindows, row, row.offsets().startOffset(), Math.min(start, endOffset));
+        });
   }
 
   private void collectMatches(Row row, List<LocatedMessage> candidates) {
@@ -151,9 +196,9 @@ final class KeySearch {
           "no message has key '"
               + key
               + "'"
-              + (windows.isEmpty()
+              + (windows.isEmpty() && deferredWindows.isEmpty()
                   ? ""
-                  : " among the newest that could be scanned in " + MAX_SCAN_SECONDS + " s"));
+                  : " among the newest that could be scanned in " + MAX_EMPTY_SCAN_SECONDS + " s"));
     }
     return new RemotingResponse(
         ResponseCode.SUCCESS,

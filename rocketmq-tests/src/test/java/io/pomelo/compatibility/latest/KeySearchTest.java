@@ -1,0 +1,56 @@
+package io.pomelo.compatibility.latest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.client.Message;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.Producer;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.compatibility.Scenario;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.rocketmq.client.consumer.DefaultMQPullConsumer;
+import org.junit.jupiter.api.Test;
+
+@SuppressWarnings("deprecation")
+class KeySearchTest extends Scenario {
+  private Producer producer;
+
+  /** A limit of one result stands for the scan's time limit: both leave the rest unread. */
+  @Test
+  void scanReadsItsTimeRangeBeforeTheNewerMessages() throws Exception {
+    PomeloClient client = openNativeClient();
+    client.newAdminClient().createTopic(topic, 1, TopicSettings.NONE);
+    producer = addResource(client.newProducer());
+    long fromMs = System.currentTimeMillis();
+    producer.send(createBuilder("plain").property("KEYS", "order-1").build());
+    long toMs = System.currentTimeMillis();
+    Thread.sleep(5);
+    sendOtherMessages();
+    producer.send(
+        createBuilder("overdue")
+            .property("KEYS", "order-1")
+            .deliverAt(Instant.ofEpochMilli(fromMs))
+            .build());
+    readTopic(topic, 1002);
+    sendOtherMessages();
+    DefaultMQPullConsumer tool = startPullConsumer(group);
+
+    assertThat(getBodies(tool.queryMessage(topic, "order-1", 1, fromMs, toMs).getMessageList()))
+        .containsExactly("plain");
+    assertThat(getBodies(tool.queryMessage(topic, "order-1", 9, fromMs, toMs).getMessageList()))
+        .containsExactly("plain", "overdue");
+  }
+
+  private void sendOtherMessages() {
+    Stream.generate(() -> producer.sendAsync(createBuilder("other").build()))
+        .limit(1000)
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private Message.Builder createBuilder(String body) {
+    return Message.builder(topic).key("key").body(body);
+  }
+}
