@@ -27,7 +27,8 @@ class OrderlyBroadcastTest extends Scenario {
     bodies.subList(0, 40).forEach(this::sendBody);
     client.newAdminClient().getGrowth().raiseQueueCount(topic, 2);
     bodies.subList(40, 50).forEach(this::sendBody);
-    client.newAdminClient().getGrowth().raiseQueueCount(topic, 4);
+    // The first split starts a move, which can delay another.
+    awaitAssertion(() -> client.newAdminClient().getGrowth().raiseQueueCount(topic, 4));
     bodies.subList(50, 60).forEach(this::sendBody);
     readTopic(topic, bodies.size());
   }

@@ -737,6 +737,37 @@ class OffsetSequenceTest extends Scenario {
     assertThat(queryOffset(tool)).isEqualTo("0");
   }
 
+  /** A tool asks one broker group after another, in any order and at any pace. */
+  @Test
+  void resetOfAPredecessorRewindsItsSuccessorInAnotherBrokerGroup() throws Exception {
+    AdminClient admin = openNativeClient().newAdminClient();
+    String movedTopic = createName("moved");
+    admin.createTopic(movedTopic, 1, TopicSettings.NONE);
+    int oldGroupId = admin.describeCluster().getTopic(movedTopic).listGroupIds().getFirst();
+    RawClient oldGroup = addResource(new RawClient(3 * oldGroupId));
+    RawClient newGroup = addResource(new RawClient(3 * (1 - oldGroupId)));
+    Map<String, ?> send = Map.of("a", group, "b", movedTopic, "e", 0, "i", "");
+    Map<String, ?> queue =
+        Map.of("consumerGroup", group, "topic", movedTopic, "queueId", 0, "commitOffset", 1);
+    assertSuccess(oldGroup.invokeRequest(RequestCode.SEND_MESSAGE_V2, send, "created"));
+    assertSuccess(oldGroup.invokeRequest(RequestCode.UPDATE_CONSUMER_OFFSET, queue, ""));
+    // With a queue for each broker group, half of the topic moves.
+    admin.getGrowth().raiseQueueCount(movedTopic, TestCluster.GROUP_COUNT);
+    awaitAssertion(
+        () -> assertSuccess(newGroup.invokeRequest(RequestCode.QUERY_CONSUMER_OFFSET, queue, "")));
+    assertSuccess(newGroup.invokeRequest(RequestCode.SEND_MESSAGE_V2, send, "paid"));
+    assertSuccess(newGroup.invokeRequest(RequestCode.UPDATE_CONSUMER_OFFSET, queue, ""));
+
+    assertSuccess(
+        oldGroup.invokeRequest(
+            RequestCode.INVOKE_BROKER_TO_RESET_OFFSET,
+            Map.of("group", group, "topic", movedTopic, "timestamp", 1),
+            ""));
+
+    assertThat(newGroup.invokeRequest(RequestCode.QUERY_CONSUMER_OFFSET, queue, "").getExtFields())
+        .containsEntry("offset", "0");
+  }
+
   /** Makes a native reset, which another member of the group then confirms. */
   private void confirmResetToLatest() throws Exception {
     var groups = openNativeClient().newAdminClient().getConsumerGroups();

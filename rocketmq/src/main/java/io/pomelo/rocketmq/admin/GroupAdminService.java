@@ -5,9 +5,11 @@ import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionStatus;
+import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.rocketmq.admin.OffsetTables.Row;
 import io.pomelo.rocketmq.cluster.Gateway;
@@ -294,7 +296,64 @@ public final class GroupAdminService {
                   row ->
                       computeResetOffset(request, row).thenApply(offset -> Map.entry(row, offset)));
             })
-        .thenCompose(entries -> applyReset(group, entries));
+        .thenCompose(
+            entries ->
+                planSuccessorRewinds(request, entries)
+                    .thenCompose(
+                        rewinds ->
+                            applyReset(group, entries)
+                                .thenCompose(
+                                    response ->
+                                        rewindSuccessors(group, rewinds)
+                                            .thenApply(_ -> response))));
+  }
+
+  /**
+   * Returns the offsets of other broker groups' queues whose predecessors {@code targets} replay. A
+   * tool may have reset those so much earlier that the replay would end with a key's older
+   * messages.
+   */
+  private CompletableFuture<List<Map.Entry<LocalQueue, Long>>> planSuccessorRewinds(
+      RemotingRequest request, List<Map.Entry<Row, Long>> targets) {
+    Set<QueueMetadata> replayed =
+        targets.stream()
+            .filter(target -> target.getValue() < target.getKey().offsets().watermark())
+            .map(target -> target.getKey().queue().metadata())
+            .filter(QueueMetadata::isSealed)
+            .collect(Collectors.toSet());
+    if (replayed.isEmpty()
+        || request.getInt("queueId", -1) >= 0
+        || request.getLong("offset", UNSPECIFIED) != UNSPECIFIED) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    TopicMetadata topic = targets.getFirst().getKey().queue().topic();
+    return LeaderRequests.flatMapEach(
+        topic.listQueues().stream()
+            .filter(queue -> queue.groupId() != gateway.getGroupId())
+            .filter(queue -> topic.listPredecessors(queue).stream().anyMatch(replayed::contains))
+            .map(queue -> new LocalQueue(topic, queue))
+            .toList(),
+        queue ->
+            reader
+                .searchReplayOffset(queue, request.getLong("timestamp"))
+                .thenCombine(
+                    gateway.readOffsets(queue, request.getGroup()),
+                    (offset, state) ->
+                        offset <= state.offsets().watermark()
+                            ? List.of(Map.entry(queue, offset))
+                            : List.of()));
+  }
+
+  private CompletableFuture<Void> rewindSuccessors(
+      String group, List<Map.Entry<LocalQueue, Long>> offsets) {
+    return offsets.isEmpty()
+        ? CompletableFuture.allOf()
+        : requests.changeProgress(
+            new SubscriptionId(group, offsets.getFirst().getKey().topic().topicId()),
+            ChangeProgressRequest.Action.RESET,
+            offsets.stream()
+                .map(entry -> Map.entry(entry.getKey().metadata(), entry.getValue()))
+                .toList());
   }
 
   /**

@@ -141,12 +141,14 @@ public final class MessageReader {
 
   /**
    * Like {@link #searchOffset}, but it also precedes the older messages that became visible since.
+   * The queue may be in another broker group.
    */
   public CompletableFuture<Long> searchReplayOffset(LocalQueue queue, long timeMs) {
     return findOffsetOrEnd(
         queue,
         () ->
             searchRecords(
+                    queue.metadata().groupId(),
                     FindMessagesRequest.ofFirstMessageSince(
                         queue.getQueueId(), Math.max(0, timeMs)))
                 .thenApply(found -> found.stream().findFirst().map(FoundMessage::offset)));
@@ -206,6 +208,7 @@ public final class MessageReader {
   private CompletableFuture<List<LocatedMessage>> findMessages(
       Source source, int queueId, MessageFilter filter, int maxCount) {
     return searchRecords(
+            gateway.getGroupId(),
             new FindMessagesRequest(
                 source, queueId, filter, Cursor.START, maxCount, Limits.MAX_BODY_BYTES))
         .thenCompose(
@@ -214,11 +217,12 @@ public final class MessageReader {
                     .thenApply(_ -> found.stream().map(this::convertMessage).toList()));
   }
 
-  private CompletableFuture<List<FoundMessage>> searchRecords(FindMessagesRequest first) {
+  private CompletableFuture<List<FoundMessage>> searchRecords(
+      int groupId, FindMessagesRequest first) {
     PageReader<FoundMessage> pages =
         new PageReader<>(
             requests,
-            gateway.getGroupId(),
+            groupId,
             FrameType.FIND_MESSAGES,
             cursor -> first.withPage(cursor, first.maxCount()),
             FoundMessage::decode);
