@@ -9,6 +9,7 @@
 - **Tests:** `StoredOffsetTest`, with a restarted broadcast consumer, a pull consumer and a lite-pull seek, and
   `OffsetSequenceTest#restartedBroadcastConsumerDoesNotUseTheOffsetOfADeletedTopic`. All failed without the fix.
 - **Elsewhere:** A topic that returns to a broker group takes the same path, and so does a [restore](bug-remoting-broadcast-skips-after-restore.md).
+  The migration took only an end of 0 for a new topic, and now allows for the base (`MigrationScenarioTest#movesOffsetsToATopicThatWasCreatedAgain`).
 - **Earlier attempts:** `ClientPositions` notices a replaced queue on one connection, and a reconnected broadcast consumer is asked when it last finished a
   message. Neither recognizes a restarted consumer; both remain for lower format versions. Refusing a lite-pull commit that follows no start
   [rewound other consumers](bug-remoting-pull-consumer-commit-rewinds-to-zero.md), and was removed.

@@ -3,7 +3,6 @@ package io.pomelo.migration;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -68,7 +67,9 @@ final class TopicMirror {
     targetQueues = target.listQueues(topic);
     indexes = IntStream.range(0, sourceQueues.size()).boxed().toList();
     List<Long> targetOffsets = fetchTargetEnds();
-    if (targetQueues.size() != sourceQueues.size() || Collections.max(targetOffsets) > 0) {
+    if (targetQueues.size() != sourceQueues.size()
+        || indexes.stream()
+            .anyMatch(index -> hasHadMessages(targetQueues.get(index), targetOffsets.get(index)))) {
       throw new MigrationException(
           "the target's topic '"
               + topic
@@ -89,6 +90,12 @@ final class TopicMirror {
                             .orElse(0))
                 .toList(),
             targetOffsets));
+  }
+
+  private boolean hasHadMessages(MessageQueue targetQueue, long endOffset) {
+    return endOffset > 0
+        && (target.fetchStartOffset(targetQueue) > 0
+            || endOffset > target.fetchStartOffsetWithBase(targetQueue));
   }
 
   String getFirstTargetBroker() {
@@ -284,7 +291,7 @@ final class TopicMirror {
             .mapToLong(MessageExt::getQueueOffset)
             .findFirst()
             .orElse(endOffset);
-    if (target.fetchStartOffset(queue) > startOffset) {
+    if (target.fetchStartOffsetWithBase(queue) > startOffset) {
       throw new MigrationException(
           "the target has deleted copies in topic '"
               + topic

@@ -94,11 +94,11 @@ public final class QueueTable implements BrokerComponent {
             new QueueStoreContext(context.fileSystem(), context.executors(), context.directory()),
             context.options().getIndexMemoryBytes(),
             checkpoint);
+    offsetEpochs = new OffsetEpochTable(checkpoint);
+    context.recordIds().addRestoreListener(this::beginOffsetEpoch);
     seals = new QueueSeals(indexStore);
     exclusion = new GroupExclusion(context, checkpoint);
     confirmation = new MetadataConfirmation(context, checkpoint);
-    offsetEpochs = new OffsetEpochTable(checkpoint);
-    context.recordIds().addRestoreListener(this::beginOffsetEpoch);
     context
         .memory()
         .registerRecount(MemoryUse.QUEUES, () -> streamQueueIds().count() * MemoryUse.QUEUE_BYTES);

@@ -196,6 +196,24 @@ class MigrationScenarioTest extends Scenario {
   }
 
   @Test
+  void movesOffsetsToATopicThatWasCreatedAgain() throws Exception {
+    targetAdmin.createTopic(topic, 2);
+    targetAdmin.deleteTopic(topic);
+    createTopics(1, "a", "b");
+    sendToBroker(createMessage("consumed"), "a");
+    sendToBroker(createMessage("backlog"), "a");
+    awaitEndOffset(getQueue("a"), 2);
+    commitOffset(getQueue("a"), 0);
+    MigrationOperator operator = startMigration();
+    commitOffset(getQueue("a"), 1);
+
+    operator.confirmStep("Start the applications");
+    operator.confirmStep("complete");
+
+    awaitDeliveries("backlog 0");
+  }
+
+  @Test
   void movesDeadLetters() throws Exception {
     createTopics(1, "a", "b");
     failMessage(sendToBroker(createMessage("first"), "a"), DEAD_LETTER_LEVEL);
