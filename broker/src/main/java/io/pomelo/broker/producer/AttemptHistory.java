@@ -25,12 +25,6 @@ final class AttemptHistory {
    */
   private static final long CLIENT_RETENTION_MS = 120_000;
 
-  /**
-   * Check immunity counts from the stored attempt, but the local transaction starts after the last.
-   * A retry after more than the clients' default timeout thus opens a transaction of its own.
-   */
-  private static final long MAX_SHARED_TRANSACTION_AGE_MS = 3500;
-
   /** Concurrent calls of one key that overtake each other by less cause no refusals. */
   private static final int MIN_TIMEOUT_MS = 100;
 
@@ -77,6 +71,10 @@ final class AttemptHistory {
     if (stored == null || (isTransactional && !canShareTransaction(attempt, stored, timestampMs))) {
       return null;
     }
+    if (isTransactional && attempt.bornAtMs() >= stored.bornAtMs()) {
+      // Check immunity must cover the local transaction, which starts after the last attempt.
+      transactions.restartAge(stored.position(), timestampMs);
+    }
     return new StoredAttempt(recordIds.toId(stored.position()), stored.deliverAtMs());
   }
 
@@ -85,7 +83,7 @@ final class AttemptHistory {
       SendAttempt attempt, StoredCalls.Entry stored, long timestampMs) {
     return attempt.bornAtMs() < stored.bornAtMs()
         || (transactions.isOpen(stored.position())
-            && timestampMs - stored.storedAtMs() <= MAX_SHARED_TRANSACTION_AGE_MS);
+            && timestampMs - stored.storedAtMs() <= SendAttempt.MAX_SHARED_TRANSACTION_AGE_MS);
   }
 
   /**
@@ -113,6 +111,11 @@ final class AttemptHistory {
 
   void addStoredAttempt(SendAttempt attempt, long position, long deliverAtMs, long timestampMs) {
     if (attempt.callId() != null) {
+      StoredCalls.Entry earlier = calls.findCall(attempt.callId());
+      if (earlier != null && attempt.hasGeneratedId() && earlier.bornAtMs() < attempt.bornAtMs()) {
+        // Its client has abandoned it, and a check would commit it beside this one.
+        transactions.rollBackTransaction(earlier.position());
+      }
       calls.addCall(
           attempt.callId(),
           new StoredCalls.Entry(position, deliverAtMs, attempt.bornAtMs(), timestampMs));

@@ -166,6 +166,10 @@ final class OpenTransactions implements Encodable {
     return rows.get(transaction, PREPARED_AT);
   }
 
+  void setPreparedAtMs(int transaction, long preparedAtMs) {
+    rows.set(transaction, PREPARED_AT, preparedAtMs);
+  }
+
   int getCheckCount(int transaction) {
     return rows.getInt(transaction, CHECK_COUNT);
   }

@@ -182,6 +182,20 @@ public final class TransactionService implements BrokerComponent {
     return transactions.findTransaction(position) != NO_ROW;
   }
 
+  /** Restarts, during apply, the age of the transaction at {@code position} if it is open. */
+  public void restartAge(long position, long timestampMs) {
+    int transaction = transactions.findTransaction(position);
+    if (transaction != NO_ROW) {
+      transactions.setPreparedAtMs(
+          transaction, Math.max(timestampMs, transactions.getPreparedAtMs(transaction)));
+    }
+  }
+
+  /** Rolls back, during apply, the transaction at {@code position} if it is open. */
+  public void rollBackTransaction(long position) {
+    decideTransaction(position, false);
+  }
+
   /** Returns whether the transaction at {@code position} is remembered as rolled back. */
   public boolean wasRolledBack(long position) {
     return history.containsDecision(position, false);

@@ -9,8 +9,9 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.producer.LeaderTime;
 import io.pomelo.protocol.producer.ProduceBatch;
@@ -18,6 +19,8 @@ import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.protocol.producer.StoredAttempt;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.transaction.ListTransactionsRequest;
+import io.pomelo.protocol.transaction.TransactionDescription;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
@@ -65,6 +68,23 @@ class SendAttemptTest {
   }
 
   @Test
+  void ageOfASharedTransactionCountsFromItsRetry() {
+    long transactionId = prepareAttempt(10);
+    fixture.advanceMs(3000);
+    long retryTimeMs = fixture.getWallTimeMs();
+    assertThat(prepareAttempt(3010)).isEqualTo(transactionId);
+
+    List<TransactionDescription> open =
+        fixture
+            .executeRequest(
+                new RecordingConnection(),
+                FrameType.LIST_TRANSACTIONS,
+                new ListTransactionsRequest(-1))
+            .decodeBody(source -> Wire.readList(source, TransactionDescription::decode));
+    assertThat(open.getFirst().preparedAtMs()).isGreaterThanOrEqualTo(retryTimeMs);
+  }
+
+  @Test
   void retryNeverJoinsATransactionThatACheckCanRollBack() {
     long rolledBackId = prepareAttempt(10);
     fixture.newProducer("shop").rollback(rolledBackId);
@@ -75,7 +95,6 @@ class SendAttemptTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "grpc-transaction-delivered-twice", message = "TRANSACTION_CONFLICT")
   void lateRetryRollsBackItsFirstTransactionOnlyIfNoOtherCallCanHaveItsId() {
     long otherCallId = prepareAttempt(10);
     fixture.advanceMs(6000);

@@ -72,6 +72,22 @@ class RepeatedSendTest extends GrpcScenario {
   }
 
   @Test
+  void halfMessageIsRefusedIfItsNodeJsProducerCannotReceiveItsCheck() {
+    SendMessageRequest.Builder request = createTimerRequest("").toBuilder();
+    Message.Builder half = request.getMessagesBuilder(0);
+    half.getSystemPropertiesBuilder()
+        .clearDeliveryTimestamp()
+        .setMessageType(MessageType.TRANSACTION);
+    half.setBody(ByteString.copyFrom(new byte[4 << 20]));
+
+    try (RawClient client = new RawClient(target.getEndpoint(1))) {
+      client.useNewClientId("HTTP");
+      assertThat(client.createBlockingStub().sendMessage(request.build()).getStatus().getCode())
+          .isEqualTo(Code.MESSAGE_BODY_TOO_LARGE);
+    }
+  }
+
+  @Test
   void dueTimeInEpochSecondsIsRefused() throws Exception {
     var producer = clients.startProducer();
     var timer =

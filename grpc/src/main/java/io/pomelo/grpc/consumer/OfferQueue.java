@@ -1,6 +1,7 @@
 package io.pomelo.grpc.consumer;
 
 import apache.rocketmq.v2.Message;
+import io.pomelo.grpc.transport.GrpcCall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -15,9 +16,6 @@ import org.slf4j.LoggerFactory;
 final class OfferQueue {
   private static final Logger LOGGER = LoggerFactory.getLogger(OfferQueue.class);
   private static final int FULL_RESPONSE_BYTES = 1 << 20;
-
-  /** That client fails a whole poll at a response above 4 MiB, and has no option for more. */
-  private static final int MAX_NODE_JS_MESSAGE_BYTES = (4 << 20) - 5;
 
   private final ArrayDeque<Offer> offers = new ArrayDeque<>();
   private final ReceiptTable receipts;
@@ -98,7 +96,8 @@ final class OfferQueue {
   void addMessage(OfferedMessage offer, Poll poll, long nowNanos, List<Message> messages) {
     Receipt receipt = receipts.addReceipt(offer, poll, nowNanos);
     Message message = offer.takeProtobuf(receipt.getHandle(), poll.invisibleMs());
-    if (message.getSerializedSize() <= MAX_NODE_JS_MESSAGE_BYTES || !poll.call().isFromNodeJs()) {
+    if (message.getSerializedSize() <= GrpcCall.MAX_NODE_JS_MESSAGE_BYTES
+        || !poll.call().isFromNodeJs()) {
       messages.add(message);
       return;
     }

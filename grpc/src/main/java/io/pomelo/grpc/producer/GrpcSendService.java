@@ -47,6 +47,9 @@ public final class GrpcSendService {
 
   private static final int MAX_BATCH_MESSAGES = 1024;
 
+  /** Bounds what a check adds to its half message: ids, times, a digest and a status. */
+  private static final int CHECK_OVERHEAD_BYTES = 1024;
+
   /** The heap objects of one message, from its conversion to its entry in the response. */
   private static final int MESSAGE_OVERHEAD_BYTES = 1024;
 
@@ -156,6 +159,9 @@ public final class GrpcSendService {
           ProtobufMessages.fromProtobuf(
               sent, call.getConnection().getRemoteHost(), Limits.MAX_BODY_BYTES - bodyBytes);
       bodyBytes += message.getBody().length;
+      if (isTransactional && call.isFromNodeJs()) {
+        checkSizeOfCheck(sent, message);
+      }
       if (isTransactional && system.hasOrphanedTransactionRecoveryDuration()) {
         message
             .getProperties()
@@ -186,6 +192,17 @@ public final class GrpcSendService {
             + (long) MESSAGE_OVERHEAD_BYTES * sends.size());
     call.getConnection().chargeSend(sends.size(), bodyBytes);
     return sends;
+  }
+
+  private static void checkSizeOfCheck(apache.rocketmq.v2.Message sent, RocketMqMessage half) {
+    int size = sent.getSerializedSize() - sent.getBody().size() + half.getBody().length;
+    int maxSize = GrpcCall.MAX_NODE_JS_MESSAGE_BYTES - CHECK_OVERHEAD_BYTES;
+    if (size > maxSize) {
+      throw new CallException(
+          Code.MESSAGE_BODY_TOO_LARGE,
+          "the half message has %d bytes, but a Node.js producer can receive the check of at most %d"
+              .formatted(size, maxSize));
+    }
   }
 
   private static SendAttempt describeAttempt(

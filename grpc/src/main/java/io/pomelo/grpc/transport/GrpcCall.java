@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One call, whose responses have the type {@code R}. Responses to an ended call are discarded. */
 public final class GrpcCall<R extends Message> {
+  /** That client fails a whole call at a response above 4 MiB, and has no option for more. */
+  public static final int MAX_NODE_JS_MESSAGE_BYTES = (4 << 20) - 5;
+
   private static final Metadata.Key<String> CLIENT_ID = createHeaderKey("x-mq-client-id");
   private static final Metadata.Key<String> LANGUAGE = createHeaderKey("x-mq-language");
   private static final Metadata.Key<String> NAMESPACE = createHeaderKey("x-mq-namespace");

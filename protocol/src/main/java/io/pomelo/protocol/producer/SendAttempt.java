@@ -23,6 +23,12 @@ public record SendAttempt(
     implements Encodable {
   public static final SendAttempt ANONYMOUS = new SendAttempt(null, 0, null);
 
+  /**
+   * A retry after more than the clients' default timeout opens a transaction of its own, because a
+   * check of the first one can be under way.
+   */
+  public static final long MAX_SHARED_TRANSACTION_AGE_MS = 3500;
+
   public SendAttempt(@Nullable UUID callId, long bornAtMs, @Nullable Timing timing) {
     this(callId, bornAtMs, timing, false);
   }

@@ -4,6 +4,7 @@ import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.TransactionChecker;
 import io.pomelo.client.TransactionState;
 import io.pomelo.client.cluster.MessageId;
+import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.message.MessageProperties;
 import io.pomelo.rocketmq.message.RocketMqMessage;
@@ -25,6 +26,9 @@ import java.util.function.Supplier;
 public final class CheckRelay implements TransactionChecker {
   /** RocketMQ's minimum age of a checked transaction, on which applications may rely. */
   private static final long DEFAULT_IMMUNITY_MS = 6000;
+
+  /** No retry joins a transaction after its next check, whatever the clocks say about its age. */
+  private static final int MAX_CHECKS_BEFORE_RETRY = 3;
 
   /** A check holds one of its group's limited slots until the client answers, or for this long. */
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(15);
@@ -55,9 +59,14 @@ public final class CheckRelay implements TransactionChecker {
   @Override
   public TransactionState checkTransaction(OpenTransaction check)
       throws InterruptedException, ExecutionException {
+    boolean mayRestartImmunity =
+        check.checkCount() <= MAX_CHECKS_BEFORE_RETRY
+            && callOnEventLoop(() -> CompletableFuture.completedFuture(gateway.getWallTimeMs()))
+                    - check.preparedAtMs()
+                <= SendAttempt.MAX_SHARED_TRANSACTION_AGE_MS;
     long remainingMs = callOnEventLoop(() -> checkUnlessImmune(check, false));
     // A longer immunity is left to a later check.
-    if (remainingMs > 0 && remainingMs <= DEFAULT_IMMUNITY_MS) {
+    if (!mayRestartImmunity && remainingMs > 0 && remainingMs <= DEFAULT_IMMUNITY_MS) {
       Thread.sleep(remainingMs);
       callOnEventLoop(() -> checkUnlessImmune(check, true));
     }

@@ -1,0 +1,8 @@
+# The check of a 4 MiB half message never reached a Node.js producer
+
+- **Found by:** An independent model that tested producers.
+- **Cause:** A check contains the message, and that client ends its stream at a response above 4 MiB.
+- **Fix:** Its half message is refused if it is within 1 KiB of that limit.
+- **Rejected:** A check without the body could be answered wrongly.
+- **Test:** `RepeatedSendTest#halfMessageIsRefusedIfItsNodeJsProducerCannotReceiveItsCheck` in `grpc-tests`.
+- **Remaining, by reading:** Such a message of a Java producer still breaks the stream of a Node.js producer that gets its check.
