@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.client.Producer;
+import io.pomelo.client.ProducerOptions;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.node.HealthCause;
@@ -21,8 +24,11 @@ import io.pomelo.server.layout.ClusterDirectory;
 import io.pomelo.server.support.ConcurrentTasks;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -147,19 +153,7 @@ class PartialRestoreTest {
 
   @Test
   void restoredGroupFindsTheControllerThatHasMovedToAnAddedGroup() throws IOException {
-    cluster.startCluster(1);
-    cluster.createTopic("orders");
-    takeBackup();
-    cluster.addGroup();
-    try (PomeloClient client = cluster.openClient()) {
-      // The unexpired message keeps the group in the cluster.
-      client.newProducer().send(Message.builder("orders").key("a").body("kept").build());
-      client.newAdminClient().getGrowth().setGroupStatus(0, GroupStatus.DRAINING_BY_RETENTION);
-    }
-    InProcessCluster.awaitAssertion(
-        () ->
-            assertThat(cluster.getNode(3).fetchMetadata().getControllerNodeIds())
-                .containsExactly(3, 4, 5));
+    moveControllerAfterBackup();
 
     ClusterDirectory target = restoreGroup(0);
 
@@ -211,6 +205,104 @@ class PartialRestoreTest {
 
     assertThat(cluster.getNode(3).fetchStatus().plan().topology().groups()).hasSize(1);
     InProcessCluster.awaitAssertion(() -> cluster.fetchView(3).getLeader(ClusterView.CONTROLLER));
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "restore-draining-group-starts-second-controller",
+      message = "acknowledged by group 1")
+  void addedGroupWithTheOldControllerFormsNoSecondCluster() throws IOException {
+    moveControllerAfterBackup();
+    ConcurrentTasks.runForEach(List.of(3, 4, 5), cluster::stopNode);
+    restoreNodes(List.of(0, 1, 2, 3, 4, 5));
+    awaitTopic("payments", 0, 1, 2);
+
+    ConcurrentTasks.runForEach(List.of(3, 4, 5), cluster::startNode);
+
+    assertAddedGroupAcknowledgesNothing();
+
+    // The group has kept its data, so a restore of only the other group joins it.
+    restoreGroup(0);
+    InProcessCluster.awaitAssertion(cluster.getNode(3)::fetchMetadata);
+    awaitTopic("refunds", 0, 3);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "restore-draining-group-starts-second-controller",
+      message = "to raise a throwable")
+  void restoreRefusesToIgnoreAStoppedGroupThatMayHaveTheController() throws IOException {
+    cluster.startCluster(1);
+    takeBackup();
+    cluster.addGroup();
+    ConcurrentTasks.runForEach(List.of(3, 4, 5), cluster::stopNode);
+
+    assertThatThrownBy(() -> restoreGroup(0)).hasMessageContaining("nodes [3, 4, 5]");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "restore-added-group-acknowledges-lost-sends",
+      message = "acknowledged by group 1")
+  void groupThatTheBackupLacksAcknowledgesNothingDuringAnOutageOfTheController()
+      throws IOException {
+    cluster.startCluster(1);
+    takeBackup();
+    cluster.addGroup();
+    try (PomeloClient client = cluster.openClient()) {
+      client.newAdminClient().getGrowth().startRebalance();
+    }
+    awaitTopic("orders", 3, 4, 5);
+    ConcurrentTasks.runForEach(List.of(3, 4, 5), cluster::stopNode);
+    restoreNodes(List.of(0, 1, 2, 3, 4, 5));
+    awaitTopic("payments", 0, 1, 2);
+    ConcurrentTasks.runForEach(List.of(0, 1), cluster::stopNode);
+
+    ConcurrentTasks.runForEach(List.of(3, 4, 5), cluster::startNode);
+
+    assertAddedGroupAcknowledgesNothing();
+  }
+
+  private void moveControllerAfterBackup() throws IOException {
+    cluster.startCluster(1);
+    cluster.createTopic("orders");
+    takeBackup();
+    cluster.addGroup();
+    try (PomeloClient client = cluster.openClient()) {
+      // The unexpired message keeps the group in the cluster.
+      client.newProducer().send(Message.builder("orders").key("a").body("kept").build());
+      client.newAdminClient().getGrowth().setGroupStatus(0, GroupStatus.DRAINING_BY_RETENTION);
+    }
+    InProcessCluster.awaitAssertion(
+        () ->
+            assertThat(cluster.getNode(3).fetchMetadata().getControllerNodeIds())
+                .containsExactly(3, 4, 5));
+  }
+
+  /** Creates a topic, and waits until {@code nodeIds} have applied that. */
+  private void awaitTopic(String name, int... nodeIds) {
+    cluster.createTopic(name);
+    for (int nodeId : nodeIds) {
+      InProcessCluster.awaitAssertion(() -> cluster.getNode(nodeId).fetchMetadata().getTopic(name));
+    }
+  }
+
+  private void assertAddedGroupAcknowledgesNothing() {
+    List<String> messageIds = new CopyOnWriteArrayList<>();
+    try (PomeloClient client =
+        PomeloClient.builder().servers(cluster.listAddresses().get(3).toString()).build()) {
+      Producer producer =
+          client.newProducer(ProducerOptions.DEFAULT.withSendTimeout(Duration.ofSeconds(5)));
+      CompletableFuture<?>[] sends =
+          IntStream.range(0, 20)
+              .mapToObj(index -> Message.builder("orders").key("key-" + index).body("new").build())
+              .map(producer::sendAsync)
+              .map(send -> send.thenAccept(result -> messageIds.add(result.getMessageId())))
+              .toArray(CompletableFuture[]::new);
+      CompletableFuture.allOf(sends).exceptionally(_ -> null).join();
+    }
+    assertThat(messageIds).as("acknowledged by group 1").noneMatch(id -> id.contains("-1-"));
+    List.of(3, 4, 5).forEach(this::awaitExclusion);
   }
 
   private void awaitExclusion(int nodeId) {

@@ -8,6 +8,8 @@ import io.pomelo.client.AdminClient;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.SendResult;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.protocol.node.HealthCause;
@@ -90,7 +92,19 @@ class RestoreScenarioTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restoredGroupAcknowledgesNoSendToARemovedQueue(boolean restoresController) {
-    Scenario scenario = createIdleScenario(2);
+    checkSendToRestoredGroup(createIdleScenario(2), restoresController);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "restore-stale-group-acknowledges-lost-sends",
+      message = "1 messages have arrived")
+  void restoredGroupOfFormatVersion2AcknowledgesNoSendToARemovedQueue() {
+    checkSendToRestoredGroup(
+        stopWorkload(Scenario.startAtFormatVersion(FormatVersion.V2, 2)), false);
+  }
+
+  private static void checkSendToRestoredGroup(Scenario scenario, boolean restoresController) {
     ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 2);
     int groupId = restoresController ? 0 : 1;
     String key = topic.listKeys().get(groupId);
@@ -414,9 +428,12 @@ class RestoreScenarioTest {
     scenario.runForMs(1500);
   }
 
-  /** The workload's clients would be witnesses too, and its checker allows no loss. */
   private static Scenario createIdleScenario(int groupCount) {
-    Scenario scenario = new Scenario(groupCount);
+    return stopWorkload(new Scenario(groupCount));
+  }
+
+  /** The workload's clients would be witnesses too, and its checker allows no loss. */
+  private static Scenario stopWorkload(Scenario scenario) {
     scenario.beginMajorityOutage();
     scenario.workload.getClients().forEach(ClientMachine::crashProcess);
     scenario.runForMs(6000);
