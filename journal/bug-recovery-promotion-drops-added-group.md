@@ -8,8 +8,9 @@
   `GroupRemovalGuard` refuses a restored controller's metadata that omits an active group.
 - **Test:** `TopologyRecoveryTest#promotionKeepsGroupThatTheSurvivorHasMissed`, `GroupRemovalGuardTest`.
 - **Rejected:** A topology version in each group report. The controller could not have reached a group whose addresses it lacks.
-- **Open:** If no running node knows the added group during the promotion, the cluster continues without it. The group keeps its files and [refuses clients](bug-restore-added-group-acknowledges-lost-sends.md), but no command adds it again.
-  `TopologyRecoveryTest#groupThatWasDownDuringThePromotionRejoins` shows that, and is expected to fail. The promotion cannot wait for a group that nobody knows, and a later merge was not tried:
-  the controller may have reused the group's topic and queue ids. By reading, such a group also acknowledges sends until the controller answers it, because it cannot tell that time
-  from an outage of the controller. Below format version 3, that repeats after each change of its leader.
+- **Second case:** No running node knew the added group, because it was down too. The cluster directory still lists it, so the command now refuses to promote the controller until one of its nodes runs
+  (`PromoteSurvivorTest#waitsForAnAddedGroupThatOnlyTheClusterDirectoryKnows`).
+- **Open:** With `--server` instead of `--directory`, nothing that the command can read knows such a group, and the cluster continues without it. The group keeps its files and
+  [refuses clients](bug-restore-added-group-acknowledges-lost-sends.md), but no command adds it again. `TopologyRecoveryTest#groupThatWasDownDuringThePromotionRejoins` shows that, and is
+  expected to fail. A later merge was not tried: the controller may have reused the group's topic and queue ids.
 - **Cost:** Each command asks every node for its plan, and waits up to 2 s for silent ones in each round.

@@ -10,5 +10,8 @@
   (`RevocationTest#restoredGroupRefusesCredentialThatWasDeletedAfterItsBackup`). Retention pauses too, because a lost change may have extended it; that has no test.
   A group that skipped from an open queue to its removal refused the waiting sends as "the topic was deleted"; it now sends them to the successor.
 - **Rejected:** A confirmation by another broker group, which may itself be restored, or behind a seal that this group has confirmed.
-- **Limit:** Below format version 3, only the first leader refuses. A controller of release 0.2.0 confirms while it is still recovering.
+- **Second case:** At format version 2, only the first leader refused, and its successor lost the send (`RestoreScenarioTest#restoredGroupOfFormatVersion2AcknowledgesNoSendToARemovedQueue`).
+  Every replica now remembers the requirement. The leader logs the confirmation as a metadata update without changes, which release 0.2.0 ignores.
+- **Limit:** Nodes of release 0.2.0 keep their behavior: such a leader serves at once, and such a controller confirms while it is still recovering.
+  At format version 2, a send that waited for a removed queue is still refused, since that is a command's effect.
 - **Cost:** Availability: after a restore or a promotion of the controller, restored groups wait until every group has reported or been abandoned. One command and one checkpoint section.

@@ -8,6 +8,7 @@ import io.pomelo.protocol.metadata.Topology;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +48,7 @@ public final class GroupRemovalGuard implements Consumer<MetadataUpdate> {
     }
   }
 
-  void excludeGroup() {
+  public void excludeGroup() {
     if (!isExcluded.getAsBoolean()) {
       LOGGER.error(
           "Group {} keeps its messages, and refuses clients: the controller was restored to a state that lacks the group",
@@ -67,12 +68,15 @@ public final class GroupRemovalGuard implements Consumer<MetadataUpdate> {
 
   private boolean isGroupLost(MetadataUpdate update) {
     ClusterMetadata applied = appliedMetadata.get();
+    return RestoreGeneration.getGeneration(update.version())
+            != RestoreGeneration.getGeneration(applied.getVersion())
+        && isGroupLost(groupId, applied, update.topology());
+  }
+
+  /** {@code topology} is of another restore generation than {@code applied}. */
+  static boolean isGroupLost(int groupId, ClusterMetadata applied, @Nullable Topology topology) {
     GroupMetadata group = applied.getTopology().findGroup(groupId);
-    Topology topology = update.topology();
-    if (group == null
-        || topology == null
-        || RestoreGeneration.getGeneration(update.version())
-            == RestoreGeneration.getGeneration(applied.getVersion())) {
+    if (group == null || topology == null) {
       return false;
     }
     GroupMetadata listedGroup = topology.findGroup(groupId);

@@ -33,6 +33,7 @@ public final class MetadataRequests implements MetadataSynchronizer.RequestSende
   private final Supplier<BootstrapPlan> plan;
   private final Supplier<GroupReport> report;
   private final GroupRemovalGuard guard;
+  private final ExclusionProbe exclusionProbe;
   private final BooleanSupplier needsConfirmation;
   private final Runnable confirmationListener;
 
@@ -51,6 +52,7 @@ public final class MetadataRequests implements MetadataSynchronizer.RequestSende
       Supplier<BootstrapPlan> plan,
       Supplier<GroupReport> report,
       GroupRemovalGuard guard,
+      ExclusionProbe exclusionProbe,
       BooleanSupplier needsConfirmation,
       Runnable confirmationListener) {
     this.groupId = groupId;
@@ -58,6 +60,7 @@ public final class MetadataRequests implements MetadataSynchronizer.RequestSende
     this.plan = plan;
     this.report = report;
     this.guard = guard;
+    this.exclusionProbe = exclusionProbe;
     this.needsConfirmation = needsConfirmation;
     this.confirmationListener = confirmationListener;
   }
@@ -77,7 +80,10 @@ public final class MetadataRequests implements MetadataSynchronizer.RequestSende
           @Override
           public void onUpdate(MetadataUpdate update) {
             informedNodeIds.clear();
-            guard.onControllerResponse(update);
+            // The response may be from a controller that a restore has replaced.
+            if (exclusionProbe.isExclusionRefuted()) {
+              guard.onControllerResponse(update);
+            }
             if (synchronization.requestsConfirmation()
                 && update.version() <= request.knownVersion()) {
               confirmationListener.run();

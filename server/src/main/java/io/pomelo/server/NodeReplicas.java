@@ -3,11 +3,14 @@ package io.pomelo.server;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.Broker;
 import io.pomelo.controller.Controller;
+import io.pomelo.controller.ExclusionProbe;
 import io.pomelo.controller.GroupRemovalGuard;
 import io.pomelo.controller.MetadataRequests;
 import io.pomelo.controller.MetadataSynchronizer;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.Topology;
@@ -43,6 +46,8 @@ public final class NodeReplicas {
   private final NodeRequestSender requestSender;
   private final List<Replica<?>> replicas = new ArrayList<>();
   private final MetadataSynchronizer synchronizer;
+  private final GroupRemovalGuard guard;
+  private final ExclusionProbe exclusionProbe;
   private final LeaderBalancer balancer;
   private final NodeWitnesses witnesses;
   private final LogWritePriority logWritePriority;
@@ -69,7 +74,9 @@ public final class NodeReplicas {
 
     Supplier<Topology> topology = () -> plan.get().topology();
     balancer = new LeaderBalancer(broker, groupId, topology, clock);
-    GroupRemovalGuard guard =
+    exclusionProbe =
+        new ExclusionProbe(groupId, plan, () -> getBroker().getMetadata(), requestSender, clock);
+    guard =
         new GroupRemovalGuard(
             groupId,
             () -> getBroker().getMetadata(),
@@ -88,6 +95,7 @@ public final class NodeReplicas {
                 plan,
                 () -> getBroker().createReport(),
                 guard,
+                exclusionProbe,
                 () -> getBroker().getQueues().getConfirmation().needsProposal(),
                 () -> getBroker().getQueues().getConfirmation().proposeConfirmation()),
             guard);
@@ -136,6 +144,12 @@ public final class NodeReplicas {
     if (controllerHost.poll()) {
       addReplica(SignedCommit.CONTROLLER, Objects.requireNonNull(controllerHost.getOpenReplica()));
     }
+    exclusionProbe.poll();
+    if (exclusionProbe.isExcluded()
+        && broker.isLeader()
+        && !getBroker().getQueues().getExclusion().isExcluded()) {
+      guard.excludeGroup();
+    }
     synchronizer.poll();
     getBroker().getConsumers().getHandover().requestSubscribers(requestSender);
     getBroker().getConsumers().getSynchronizer().poll(requestSender);
@@ -146,6 +160,24 @@ public final class NodeReplicas {
     replicas.forEach(Replica::poll);
     witnesses.poll();
     logWritePriority.poll(broker);
+  }
+
+  /**
+   * Refuses a request to either replica if the cluster continues without this node's group. A
+   * leader that has just started serves only metadata until it has checked that.
+   */
+  void checkClusterMembership(FrameType type) {
+    if (exclusionProbe.isExcluded()) {
+      throw getBroker().getQueues().getExclusion().createRefusal();
+    }
+    if (exclusionProbe.isPending()
+        && broker.isLeader()
+        && type.getTarget() == FrameType.Target.BROKER
+        && type != FrameType.GET_METADATA) {
+      throw new PomeloException(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "the node has just started, and checks that the cluster still has its group");
+    }
   }
 
   long getMaxPollDelayMs() {

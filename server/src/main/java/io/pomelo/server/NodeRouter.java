@@ -149,9 +149,9 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
       checkAddressPublished();
     }
     switch (request.type().getTarget()) {
-      case BROKER -> requireReplicas().getBroker().handleRequest(request, body);
+      case BROKER -> requireMemberReplicas(request).getBroker().handleRequest(request, body);
       case CONTROLLER ->
-          requireReplicas()
+          requireMemberReplicas(request)
               .findController()
               .orElseThrow(
                   () ->
@@ -324,6 +324,11 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   @Override
   public void onPeerTransferProgress(int nodeId, long bytesPerSecond) {
     requireReplicas().onPeerTransferProgress(nodeId, bytesPerSecond);
+  }
+
+  private NodeReplicas requireMemberReplicas(Request request) {
+    requireReplicas().checkClusterMembership(request.type());
+    return requireReplicas();
   }
 
   private NodeReplicas requireReplicas() {

@@ -54,8 +54,12 @@ public final class GroupExclusion implements BrokerComponent {
   /** Throws the retryable REPLICA_UNAVAILABLE while the group is excluded. */
   public void checkNotExcluded() {
     if (isExcluded()) {
-      throw new PomeloException(ErrorCode.REPLICA_UNAVAILABLE, describeCause());
+      throw createRefusal();
     }
+  }
+
+  public PomeloException createRefusal() {
+    return new PomeloException(ErrorCode.REPLICA_UNAVAILABLE, describeCause());
   }
 
   @Override

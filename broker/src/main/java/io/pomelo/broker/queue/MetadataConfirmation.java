@@ -8,11 +8,13 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Whether the group may have lost metadata in a restore or a promotion. It may then have forgotten
@@ -20,19 +22,27 @@ import java.util.List;
  */
 public final class MetadataConfirmation implements BrokerComponent {
   private static final String SECTION = "unconfirmed-metadata";
+  private static final String VERSION_2_SECTION = "unconfirmed-metadata-2";
 
   private final BrokerContext context;
+  private final Supplier<ClusterMetadata> appliedMetadata;
 
   /** Replicated from format version 3. */
   private boolean isRequired;
 
-  /** The only state below format version 3. */
+  /**
+   * The state below format version 3. Followers do not act on it, because a leader of release 0.2.0
+   * logs no confirmation.
+   */
   private boolean isRequiredByLeader;
 
   private boolean isProposed;
 
-  MetadataConfirmation(BrokerContext context, Checkpoint checkpoint) {
+  MetadataConfirmation(
+      BrokerContext context, Checkpoint checkpoint, Supplier<ClusterMetadata> appliedMetadata) {
     this.context = context;
+    this.appliedMetadata = appliedMetadata;
+    isRequiredByLeader = checkpoint.getSection(VERSION_2_SECTION) != null;
     isRequired = checkpoint.getSection(SECTION) != null;
     context.recordIds().addRestoreListener(_ -> requireConfirmation());
     context
@@ -40,19 +50,26 @@ public final class MetadataConfirmation implements BrokerComponent {
         .registerCommandHandler(
             CommandType.CONFIRM_METADATA,
             _ -> {
-              isRequired = false;
+              applyConfirmation();
               return true;
             });
   }
 
   private void requireConfirmation() {
     isRequired = context.log().getFormatVersion() >= FormatVersion.V3;
-    isRequiredByLeader = !isRequired && context.log().isLeader();
+    isRequiredByLeader = !isRequired;
     isProposed = false;
   }
 
+  void applyConfirmation() {
+    isRequired = false;
+    isRequiredByLeader = false;
+  }
+
   public boolean isPending() {
-    return isRequired || isRequiredByLeader || context.recordIds().isRestorePending();
+    return isRequired
+        || (isRequiredByLeader && context.log().isLeader())
+        || context.recordIds().isRestorePending();
   }
 
   /** Returns whether the leader has yet to call {@link #proposeConfirmation}. */
@@ -64,9 +81,15 @@ public final class MetadataConfirmation implements BrokerComponent {
   public void proposeConfirmation() {
     if (context.log().isLeader() && needsProposal()) {
       isProposed = true;
-      isRequiredByLeader = false;
       if (context.log().getFormatVersion() >= FormatVersion.V3) {
         context.proposer().proposeCommand(CommandType.CONFIRM_METADATA, Encodable.EMPTY);
+      } else {
+        // An update without changes has no effect on a replica of release 0.2.0.
+        ClusterMetadata metadata = appliedMetadata.get();
+        context
+            .proposer()
+            .proposeCommand(
+                CommandType.UPDATE_METADATA, metadata.getUpdateSince(metadata.getVersion()));
       }
     }
   }
@@ -80,14 +103,13 @@ public final class MetadataConfirmation implements BrokerComponent {
 
   @Override
   public void onLeadershipLost() {
-    isRequiredByLeader = false;
     isProposed = false;
   }
 
   @Override
   public void captureCheckpoint(CheckpointBuilder builder) {
-    if (isRequired) {
-      builder.addSection(SECTION, Unpooled.buffer());
+    if (isRequired || isRequiredByLeader) {
+      builder.addSection(isRequired ? SECTION : VERSION_2_SECTION, Unpooled.buffer());
     }
   }
 

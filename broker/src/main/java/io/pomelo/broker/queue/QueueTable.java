@@ -98,7 +98,7 @@ public final class QueueTable implements BrokerComponent {
     context.recordIds().addRestoreListener(this::beginOffsetEpoch);
     seals = new QueueSeals(indexStore);
     exclusion = new GroupExclusion(context, checkpoint);
-    confirmation = new MetadataConfirmation(context, checkpoint);
+    confirmation = new MetadataConfirmation(context, checkpoint, this::getMetadata);
     context
         .memory()
         .registerRecount(MemoryUse.QUEUES, () -> streamQueueIds().count() * MemoryUse.QUEUE_BYTES);
@@ -146,6 +146,10 @@ public final class QueueTable implements BrokerComponent {
         context.log().getFormatVersion() < FormatVersion.V2 ? 0 : command.position());
     if (update.version() == metadata.getVersion()) {
       exclusion.applyExclusion(false);
+      if (update.baseVersion() == update.version()
+          && context.log().getFormatVersion() < FormatVersion.V3) {
+        confirmation.applyConfirmation();
+      }
     }
     return true;
   }

@@ -1,16 +1,21 @@
 package io.pomelo.cli.cluster;
 
+import io.pomelo.cli.common.CommandFailedException;
 import io.pomelo.cli.common.Converters;
 import io.pomelo.cli.common.ForceOption;
 import io.pomelo.cli.common.OutputOption;
 import io.pomelo.server.admin.ClusterView;
 import io.pomelo.server.admin.SurvivorPromotion;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.layout.ClusterDirectory;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -67,11 +72,15 @@ final class ClusterPromoteSurvivorCommand implements Callable<Integer> {
     if (includesController) {
       selectedIds.add(ClusterView.CONTROLLER);
     }
+    ClusterView view = ClusterView.fetchView(cluster.createConnector(), cluster.listAddresses());
     SurvivorPromotion promotion =
-        SurvivorPromotion.preparePromotion(
-            ClusterView.fetchView(cluster.createConnector(), cluster.listAddresses()),
-            List.copyOf(selectedIds),
-            addresses);
+        SurvivorPromotion.preparePromotion(view, List.copyOf(selectedIds), addresses);
+    Optional<Path> directory = cluster.findDirectory();
+    if (directory.isPresent()
+        && promotion.getSurvivors().stream()
+            .anyMatch(survivor -> survivor.groupId() == ClusterView.CONTROLLER)) {
+      checkNoGroupDropped(new ClusterDirectory(directory.get()), view);
+    }
     promotion.getSurvivors().forEach(survivor -> output.getErr().println(survivor.describeLoss()));
     force.requireConfirmation(
         "The lost nodes must never run on their old data again. Accept this loss?");
@@ -88,5 +97,19 @@ final class ClusterPromoteSurvivorCommand implements Callable<Integer> {
                         survivor.lastEntryTime().toString()))
             .toList());
     return ExitCode.OK;
+  }
+
+  /** The promoted controller would continue without such a group, which could never rejoin. */
+  private static void checkNoGroupDropped(ClusterDirectory directory, ClusterView view)
+      throws IOException {
+    List<Integer> nodeIds =
+        directory.listNodesAddedAfter(view.plan().topology()).stream()
+            .map(NodeConfig::nodeId)
+            .toList();
+    if (!nodeIds.isEmpty()) {
+      throw new CommandFailedException(
+          "no running node knows nodes %s of %s, so their messages would be lost; start one of them, or if they are gone or have never joined, use --server instead of --directory"
+              .formatted(nodeIds, directory.path()));
+    }
   }
 }

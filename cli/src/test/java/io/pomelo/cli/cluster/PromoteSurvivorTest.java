@@ -157,6 +157,27 @@ class PromoteSurvivorTest {
         .isEqualTo("refund");
   }
 
+  @Test
+  void waitsForAnAddedGroupThatOnlyTheClusterDirectoryKnows() throws Exception {
+    cluster.stopNode(2);
+    cluster.addGroups(1);
+    cluster.killNodes(List.of(0, 1, 3, 4, 5));
+    fileSystem.deleteRecursively(cluster.getDataDirectory(1));
+    cluster.restartNodes(List.of(1, 2));
+    Object[] promotion = {
+      "cluster", "promote-survivor", "--force", "--directory", directory.resolve("cluster")
+    };
+
+    runCommand(promotion).assertError(1, "no running node knows nodes [3, 4, 5]");
+
+    cluster.restartNodes(List.of(3, 4));
+    assertThat(runCommand(promotion).exitCode()).isZero();
+    runOnCluster("topic create payments").parseJson();
+    assertThat(runOnCluster("cluster health").output())
+        .contains("\"group_count\":2")
+        .doesNotContain("data_lost");
+  }
+
   private void awaitAdvice() {
     Awaitility.await()
         .atMost(Duration.ofMinutes(1))

@@ -149,6 +149,11 @@ public final class ClusterRestore {
     boolean isControllerIntact =
         view != null
             && view.checkSurvivingController(selected.stream().map(NodeConfig::nodeId).toList());
+    if (!isControllerIntact
+        && otherNodes.stream()
+            .noneMatch(node -> oldPlan.topology().controllerNodeIds().contains(node.nodeId()))) {
+      checkNoAddedNodesOmitted(cluster, oldPlan.topology(), view, filter);
+    }
     BootstrapPlan plan = backupPlan;
     if (view != null
         && (isControllerIntact
@@ -210,6 +215,31 @@ public final class ClusterRestore {
 
   private static boolean isSelected(int nodeId, List<NodeConfig> selected) {
     return selected.stream().anyMatch(config -> config.nodeId() == nodeId);
+  }
+
+  /**
+   * The restored nodes elect the backup's controller by themselves, although the cluster's may have
+   * moved to a group that was added later.
+   */
+  private static void checkNoAddedNodesOmitted(
+      ClusterDirectory cluster,
+      Topology topology,
+      @Nullable ClusterView view,
+      Predicate<NodeConfig> filter)
+      throws IOException {
+    List<Integer> nodeIds =
+        cluster.listNodesAddedAfter(topology).stream()
+            .filter(filter.negate())
+            .map(NodeConfig::nodeId)
+            .filter(
+                nodeId ->
+                    view == null || view.plan().topology().controllerNodeIds().contains(nodeId))
+            .toList();
+    if (!nodeIds.isEmpty()) {
+      throw new ConfigurationException(
+          "nodes %s were added after the backup, may have the controller, and do not answer; start them, or to continue without them and their messages, add them to --node"
+              .formatted(nodeIds));
+    }
   }
 
   /** The restored nodes would otherwise form a second cluster with the same id. */

@@ -1,5 +1,6 @@
 package io.pomelo.server.layout;
 
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.server.config.ConfigurationException;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Settings;
@@ -82,6 +83,14 @@ public record ClusterDirectory(Path path) {
 
   public List<NodeConfig> readConfigs() throws IOException {
     return readSettings().stream().map(NodeConfig::parse).toList();
+  }
+
+  /** Returns the nodes of the groups that were added after {@code topology}, and not removed. */
+  public List<NodeConfig> listNodesAddedAfter(Topology topology) throws IOException {
+    return readConfigs().stream()
+        .filter(config -> config.groupId() > topology.groups().getLast().groupId())
+        .filter(config -> !isRemoved(config.nodeId()))
+        .toList();
   }
 
   public List<Path> listConfigFiles() throws IOException {

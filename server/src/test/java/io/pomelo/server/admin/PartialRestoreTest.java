@@ -8,7 +8,6 @@ import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.protocol.Encodable;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.node.HealthCause;
@@ -208,9 +207,6 @@ class PartialRestoreTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "restore-draining-group-starts-second-controller",
-      message = "acknowledged by group 1")
   void addedGroupWithTheOldControllerFormsNoSecondCluster() throws IOException {
     moveControllerAfterBackup();
     ConcurrentTasks.runForEach(List.of(3, 4, 5), cluster::stopNode);
@@ -228,9 +224,6 @@ class PartialRestoreTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "restore-draining-group-starts-second-controller",
-      message = "to raise a throwable")
   void restoreRefusesToIgnoreAStoppedGroupThatMayHaveTheController() throws IOException {
     cluster.startCluster(1);
     takeBackup();
@@ -241,9 +234,6 @@ class PartialRestoreTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "restore-added-group-acknowledges-lost-sends",
-      message = "acknowledged by group 1")
   void groupThatTheBackupLacksAcknowledgesNothingDuringAnOutageOfTheController()
       throws IOException {
     cluster.startCluster(1);

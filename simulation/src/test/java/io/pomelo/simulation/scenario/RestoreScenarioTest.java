@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.pomelo.broker.Broker;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.Consumer;
+import io.pomelo.client.Message;
+import io.pomelo.client.Producer;
+import io.pomelo.client.SendRefusedException;
 import io.pomelo.client.SendResult;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.node.CommitPoint;
@@ -92,19 +94,20 @@ class RestoreScenarioTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restoredGroupAcknowledgesNoSendToARemovedQueue(boolean restoresController) {
-    checkSendToRestoredGroup(createIdleScenario(2), restoresController);
+    checkSendToRestoredGroup(createIdleScenario(2), restoresController, /* allowsRefusal= */ false);
   }
 
+  /** At that version, the command that removes the queue also makes it refuse a waiting send. */
   @Test
-  @ExpectedFailure(
-      bug = "restore-stale-group-acknowledges-lost-sends",
-      message = "1 messages have arrived")
   void restoredGroupOfFormatVersion2AcknowledgesNoSendToARemovedQueue() {
     checkSendToRestoredGroup(
-        stopWorkload(Scenario.startAtFormatVersion(FormatVersion.V2, 2)), false);
+        stopWorkload(Scenario.startAtFormatVersion(FormatVersion.V2, 2)),
+        /* restoresController= */ false,
+        /* allowsRefusal= */ true);
   }
 
-  private static void checkSendToRestoredGroup(Scenario scenario, boolean restoresController) {
+  private static void checkSendToRestoredGroup(
+      Scenario scenario, boolean restoresController, boolean allowsRefusal) {
     ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 2);
     int groupId = restoresController ? 0 : 1;
     String key = topic.listKeys().get(groupId);
@@ -141,13 +144,19 @@ class RestoreScenarioTest {
     scenario.cluster.getBrokerGroups().get(groupId).findLeader().orElseThrow().killProcess();
     scenario.runForMs(3000);
 
-    CompletableFuture<SendResult> send =
-        new ScriptedClient(scenario).producer.sendAsync(topic.buildMessage("new").key(key).build());
+    Producer producer = new ScriptedClient(scenario).producer;
+    Message message = topic.buildMessage("new").key(key).build();
+    CompletableFuture<SendResult> send = producer.sendAsync(message);
     scenario.runForMs(4000);
     IntStream.range(0, starts.size())
         .filter(nodeId -> !restoredIds.contains(nodeId))
         .forEach(nodeId -> starts.get(nodeId).run());
 
+    scenario.runUntil("the send has ended", send::isDone);
+    if (allowsRefusal && send.isCompletedExceptionally()) {
+      assertThat(send.exceptionNow()).isInstanceOf(SendRefusedException.class);
+      send = new ScriptedClient(scenario).producer.sendAsync(message);
+    }
     scenario.awaitResult(send);
     assertThat(consumer.awaitBodies(1)).containsExactly("new");
   }
