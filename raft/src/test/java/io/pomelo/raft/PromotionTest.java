@@ -7,10 +7,13 @@ import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.config.Voter;
+import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.simulation.SimulatedNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -77,6 +80,32 @@ class PromotionTest extends ThreeNodeTestBase {
     promoteFollower();
 
     assertLogKeptAfterPrefixDeletion(false);
+  }
+
+  /** The operator's command repeats its request for 5 s. */
+  @Test
+  void leaderThatHasNeverServedAcceptsAPromotionOnlyAfterSteppingDown() {
+    Set<Integer> electedIds = new HashSet<>();
+    leader.kill();
+    group
+        .getNetwork()
+        .setFilter(
+            (header, _, message) -> {
+              if (message instanceof AppendRequest && header.nodeId() != leader.getNodeId()) {
+                electedIds.add(header.nodeId());
+              }
+              return !(message instanceof AppendRequest);
+            });
+    group.runUntil("a follower is elected", 10_000, () -> !electedIds.isEmpty());
+    SimulatedNode<CheckedMachine> survivor =
+        electedIds.contains(follower.getNodeId()) ? follower : otherFollower;
+    group.getOtherNodes(survivor).forEach(SimulatedNode::kill);
+    Membership membership = new Membership(List.of(survivor.getVoter(), leader.getVoter()));
+
+    assertThat(survivor.getStatus().leaderId()).isNegative();
+    assertThat(survivor.getReplica().forceMembership(membership)).isFalse();
+    group.runFor(4000);
+    assertThat(survivor.getReplica().forceMembership(membership)).isTrue();
   }
 
   private void assertLogKeptAfterPrefixDeletion(boolean isLoadEnabled) {

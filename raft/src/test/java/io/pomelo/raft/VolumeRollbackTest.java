@@ -152,8 +152,25 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
   @MethodSource("listSeeds")
   void divergedLogBelowTheStartOfTheLeadersLogIsKept(long seed) throws IOException {
     startGroup(seed);
-    rollBackFollower(/* beginsTerm= */ false);
+    assertLogKeptAfterPrefixDeletion(/* repeatsTerm= */ false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  @ExpectedFailure(
+      bug = "recovery-returning-node-erases-abandoned-entries",
+      message = "the log is kept")
+  void divergedLogIsKeptIfTheGroupHasRepeatedItsTerm(long seed) throws IOException {
+    startGroup(seed);
+    assertLogKeptAfterPrefixDeletion(/* repeatsTerm= */ true);
+  }
+
+  private void assertLogKeptAfterPrefixDeletion(boolean repeatsTerm) throws IOException {
+    rollBackFollower(/* beginsTerm= */ repeatsTerm);
     forgetLostCommands();
+    if (repeatsTerm) {
+      group.forgetLeaders();
+    }
     follower.start();
     otherFollower.start();
     fixture.setLoadEnabled(true);

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.cli.CommandResult;
+import io.pomelo.client.Credentials;
+import io.pomelo.client.Message;
+import io.pomelo.client.PomeloClient;
 import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.server.backup.ClusterRestore;
 import io.pomelo.server.cluster.LocalCluster;
@@ -23,15 +26,25 @@ import org.junit.jupiter.api.io.TempDir;
 /** Restores and verifies two backups of a secured cluster. */
 class SecuredBackupTest {
   @TempDir static Path backups;
+  @TempDir static Path backupsWithMessage;
   @TempDir Path target;
 
   @BeforeAll
   static void takeBackups(@TempDir Path source) throws Exception {
-    try (LocalCluster _ = configureCluster(source).secure().start()) {
+    try (LocalCluster cluster = configureCluster(source).secure().start()) {
       for (int count = 0; count < 2; count++) {
         CommandResult.runClusterCommand(source, "health", "--wait=1m").parseJson();
         CommandResult.runClusterCommand(source, "backup", "--to", backups).parseJson();
       }
+      try (PomeloClient client =
+          PomeloClient.builder()
+              .servers(cluster.getServers())
+              .credentials(Credentials.readFile(source.resolve("admin.credentials")))
+              .build()) {
+        client.newAdminClient().createTopic("orders");
+        client.newProducer().send(Message.builder("orders").body("created").build());
+      }
+      CommandResult.runClusterCommand(source, "backup", "--to", backupsWithMessage).parseJson();
     }
   }
 
@@ -67,21 +80,33 @@ class SecuredBackupTest {
       bug = "security-trial-restore-drops-authentication",
       message = "the backup is secured")
   void oldBackupOfAClusterWithOnlyTheAdministratorIsSecured() throws IOException {
+    assertOldBackupSecured(backups, 2);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "security-trial-restore-drops-authentication",
+      message = "the backup is secured")
+  void oldBackupWithAMessageOfTheAdministratorIsSecured() throws IOException {
+    assertOldBackupSecured(backupsWithMessage, 1);
+  }
+
+  private void assertOldBackupSecured(Path source, int number) throws IOException {
     Path oldBackups = target.resolve("backups");
-    try (Stream<Path> files = Files.walk(backups)) {
+    try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.toList()) {
-        Files.copy(file, oldBackups.resolve(backups.relativize(file)));
+        Files.copy(file, oldBackups.resolve(source.relativize(file)));
       }
     }
     ChecksummedFile manifest =
         new ChecksummedFile(
             new LocalFileSystem(),
-            oldBackups.resolve("backup-2.manifest"),
+            oldBackups.resolve("backup-" + number + ".manifest"),
             new FileFormat("PBAK", 1));
     String json = manifest.read().toString(UTF_8).replace(",\"secured\":true", "");
     manifest.write(content -> content.writeCharSequence(json, UTF_8));
 
-    assertThat(ClusterRestore.verifyBackup(oldBackups, 2).isSecured())
+    assertThat(ClusterRestore.verifyBackup(oldBackups, number).isSecured())
         .as("the backup is secured")
         .isTrue();
   }
