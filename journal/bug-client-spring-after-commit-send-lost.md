@@ -7,7 +7,10 @@
 - **Test:** `OrderFlowTest.sendAfterTheCommitIsRefused`.
 - **Elsewhere:** `afterCompletion` was already refused. A `@Transactional` method that the callback calls, and that only joins the finished transaction,
   is refused too (`OrderFlowTest.methodThatJoinsTheCommittedTransactionIsRefused`).
-- **Remaining, by reading:** A joining `TransactionTemplate`, or two nested joining methods. Spring exposes only the innermost method's status, so these look like calls
-  inside `REQUIRES_NEW`, which must work. The message then has the fate of that method's database writes.
+- **Second case:** On the stack, a joining `TransactionTemplate`, nested joining methods and another database's transaction all look like `REQUIRES_NEW`, which must work.
+  `CommitTracker` now listens to every transaction manager bean, and marks a connection before the first `afterCommit` callback runs. Three tests failed without it:
+  `templateThatJoinsTheCommittedTransactionIsRefused`, `nestedScopesThatJoinTheCommittedTransactionAreRefused` and `transactionOfAnotherDatabaseAfterTheCommitIsRefused`.
+- **Limit:** Only the stack is checked for a manager that is no bean. The starter gets no call between the beginning of its transaction and that `send`,
+  and `AbstractPlatformTransactionManager.processCommit` changes no thread-bound state before its callbacks.
 - **Attempts and cost:** Committing the connection afterward was rejected: inside a second database's callback, that would commit an
   unfinished transaction.

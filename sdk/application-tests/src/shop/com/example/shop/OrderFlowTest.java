@@ -298,6 +298,59 @@ class OrderFlowTest {
     awaitHistory("separate", "CREATED");
   }
 
+  @Test
+  void templateThatJoinsTheCommittedTransactionIsRefused(
+      @Autowired PomeloTransactions transactions) {
+    Message event = createEvent("template", "CREATED");
+    Runnable send = () -> databaseTransactions.execute(status -> transactions.send(event));
+
+    assertThatThrownBy(() -> runAfterCommit(send))
+        .isInstanceOf(IllegalTransactionStateException.class);
+  }
+
+  @Test
+  void nestedScopesThatJoinTheCommittedTransactionAreRefused() {
+    Runnable send =
+        () ->
+            databaseTransactions.executeWithoutResult(
+                status -> shop.createOrder("nested", LONG_TIMEOUT));
+
+    assertThatThrownBy(() -> runAfterCommit(send))
+        .isInstanceOf(IllegalTransactionStateException.class);
+  }
+
+  @Test
+  void transactionOfAnotherDatabaseAfterTheCommitIsRefused() {
+    Runnable send = () -> runInOtherDatabase(() -> shop.createOrder("other", LONG_TIMEOUT));
+
+    assertThatThrownBy(() -> runAfterCommit(send))
+        .isInstanceOf(IllegalTransactionStateException.class);
+  }
+
+  @Test
+  void newTemplateTransactionAfterTheCommitSends() {
+    TransactionTemplate separate =
+        new TransactionTemplate(databaseTransactions.getTransactionManager());
+    separate.setPropagationBehavior(TransactionTemplate.PROPAGATION_REQUIRES_NEW);
+
+    runAfterCommit(
+        () -> separate.executeWithoutResult(status -> shop.createOrder("new", LONG_TIMEOUT)));
+
+    awaitHistory("new", "CREATED");
+  }
+
+  @Test
+  void outerTransactionSendsAfterTheCommitOfAnInnerOne() {
+    databaseTransactions.executeWithoutResult(
+        status -> {
+          shop.createOrderSeparately("inner", LONG_TIMEOUT);
+          shop.createOrder("outer", LONG_TIMEOUT);
+        });
+
+    awaitHistory("outer", "CREATED");
+    assertThat(TransactionSynchronizationManager.getResourceMap()).isEmpty();
+  }
+
   private void runAfterCommit(Runnable action) {
     TransactionSynchronization callback =
         new TransactionSynchronization() {

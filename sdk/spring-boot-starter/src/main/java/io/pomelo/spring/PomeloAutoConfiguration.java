@@ -11,6 +11,7 @@ import javax.sql.DataSource;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
@@ -62,6 +63,16 @@ public final class PomeloAutoConfiguration {
     @ConditionalOnMissingBean
     PomeloMetrics pomeloMetrics(MeterRegistry registry) {
       return new PomeloMetrics(registry);
+    }
+  }
+
+  /** An application with several databases creates its own {@link PomeloTransactions}. */
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(name = "org.springframework.jdbc.datasource.ConnectionHolder")
+  static final class CommitTrackerConfiguration {
+    @Bean
+    static CommitTracker pomeloCommitTracker() {
+      return new CommitTracker();
     }
   }
 

@@ -98,6 +98,7 @@ public final class PomeloTransactions implements AutoCloseable {
         && TransactionSynchronizationManager.getResource(
                 Objects.requireNonNull(transactionManager.getDataSource()))
             instanceof ConnectionHolder connection
+        && !CommitTracker.isCommitted(connection)
         && (!connection.isSynchronizedWithTransaction() || hasJdbcTransaction())) {
       return connection;
     }
@@ -105,7 +106,10 @@ public final class PomeloTransactions implements AutoCloseable {
         "PomeloTransactions.send requires a transaction on its data source");
   }
 
-  /** During afterCommit callbacks, all of Spring's state still shows an active transaction. */
+  /**
+   * Recognizes the afterCommit callbacks of a transaction manager that {@link CommitTracker} does
+   * not know.
+   */
   private static boolean isAfterCommit() {
     List<String> scopes =
         StackWalker.getInstance()
