@@ -37,7 +37,8 @@ public final class EmbeddedBroker implements AutoCloseable {
                 "--enable-native-access=ALL-UNNAMED",
                 "--class-path",
                 directory + File.separator + "*",
-                "io.pomelo.server.embedded.EmbeddedBrokerProcess")
+                "io.pomelo.server.embedded.EmbeddedBrokerProcess",
+                directory.toString())
             .redirectError(directory.resolve(LOG_FILE).toFile())
             .start();
     List<String> fields =
@@ -146,6 +147,10 @@ public final class EmbeddedBroker implements AutoCloseable {
   }
 
   private static void deleteDirectory(Path directory) throws IOException {
+    if (Files.notExists(directory)) {
+      // The child has ended normally.
+      return;
+    }
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.toList()) {
         Files.delete(file);
