@@ -1,0 +1,103 @@
+package io.pomelo.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.ErrorResponse;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Frames;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.Topology;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.server.config.HostPort;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class SurvivorPromotionTest {
+  private final AtomicBoolean hasRefused = new AtomicBoolean();
+
+  /** A proxy stands for a survivor that refuses until it has stepped down. */
+  @Test
+  void promotionIsRepeatedIfTheSurvivorFirstRefusesIt() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster();
+        ServerSocket proxy = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      cluster.startCluster(1);
+      cluster.stopNode(2);
+      cluster.eraseNodes(0, 1);
+      cluster.startNode(2);
+      Thread.startVirtualThread(() -> forwardConnection(proxy, cluster.listAddresses().get(2)));
+
+      SurvivorPromotion.preparePromotion(
+              redirectSurvivor(cluster.fetchView(2), proxy), List.of(), List.of())
+          .promoteSurvivors(InProcessCluster.TIMEOUT);
+
+      assertThat(hasRefused).isTrue();
+      cluster.awaitHealth();
+    }
+  }
+
+  /** The topology keeps its version, so the nodes do not adopt the proxy's address. */
+  private static ClusterView redirectSurvivor(ClusterView view, ServerSocket proxy) {
+    BootstrapPlan plan = view.plan();
+    Topology topology = plan.topology();
+    HostPort address = new HostPort(proxy.getInetAddress().getHostAddress(), proxy.getLocalPort());
+    List<NodeMetadata> nodes =
+        topology.replaceNodes(
+            List.of(new NodeMetadata(2, 0, address.toString(), view.getNode(2).peerAddress())));
+    return new ClusterView(
+        view.connector(),
+        new BootstrapPlan(
+            plan.clusterId(),
+            plan.nodes(),
+            plan.controllerNodeIds(),
+            new Topology(
+                topology.version(), nodes, topology.groups(), topology.controllerNodeIds())),
+        view.reports());
+  }
+
+  private void forwardConnection(ServerSocket proxy, HostPort target) {
+    try (Socket client = proxy.accept();
+        Socket server = new Socket(target.host(), target.port())) {
+      Thread.startVirtualThread(() -> forwardConnection(proxy, target));
+      while (true) {
+        ByteBuf request = Unpooled.wrappedBuffer(readFrame(client));
+        if (Frames.getType(request) == FrameType.FORCE_MEMBERSHIP && !hasRefused.getAndSet(true)) {
+          ByteBuf refusal =
+              Frames.encodeError(
+                  UnpooledByteBufAllocator.DEFAULT,
+                  FrameType.FORCE_MEMBERSHIP,
+                  Frames.getRequestId(request),
+                  ErrorCode.INVALID_ARGUMENT,
+                  new ErrorResponse(ErrorResponse.NO_LEADER, "the replica must know no leader"));
+          client.getOutputStream().write(ByteBufUtil.getBytes(refusal));
+          refusal.release();
+        } else {
+          server.getOutputStream().write(request.array());
+          client.getOutputStream().write(readFrame(server));
+        }
+      }
+    } catch (IOException _) {
+      // A socket was closed.
+    }
+  }
+
+  private static byte[] readFrame(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    byte[] header = new byte[Frames.HEADER_SIZE];
+    input.readFully(header);
+    byte[] frame = Arrays.copyOf(header, Frames.getValidatedSize(Unpooled.wrappedBuffer(header)));
+    input.readFully(frame, header.length, frame.length - header.length);
+    return frame;
+  }
+}
