@@ -9,6 +9,8 @@
 - **Second case:** A node that was absent during a rollback is still a voter, and erased its log too. Each replica now stores where its last 256 committed terms began,
   and sends that in `HISTORY_UPDATE`. A voter whose last commit contradicts the leader's list keeps its log. One that merely lagged does not stop.
   `PromotionTest#returningVoterKeepsEntriesBelowTheStartOfTheLeadersLog` and `VolumeRollbackTest#divergedLogBelowTheStartOfTheLeadersLogIsKept` show it.
-- **Limit, by reading:** After an [unnoticed rollback](bug-rollback-without-witness-loses-entries.md), the list shows nothing if the group repeated the lost term beyond that commit,
-  or if the leader was itself rebuilt from a later snapshot.
-- **Cost:** A lost node that only lagged needs `storage discard-log` too. A snapshot for a replica of an earlier term starts one heartbeat later.
+- **Third case:** After an [unnoticed rollback](bug-rollback-without-witness-loses-entries.md), the group repeated the lost term, so the list showed nothing. Each boundary now has the checksum
+  of its term's first entry. All 20 seeds of `VolumeRollbackTest#divergedLogIsKeptIfTheGroupHasRepeatedItsTerm` erased the log without it.
+- **Not reproduced:** A leader that lacks the boundary because it was rebuilt from a later snapshot. While the returning node is absent, both others have stored the first entry of each term,
+  and an emptied one did not rejoin in any of 20 seeds.
+- **Cost:** A lost node that only lagged needs `storage discard-log` too. A snapshot for a voter starts one heartbeat later.

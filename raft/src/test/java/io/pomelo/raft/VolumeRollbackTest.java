@@ -157,9 +157,6 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  @ExpectedFailure(
-      bug = "recovery-returning-node-erases-abandoned-entries",
-      message = "the log is kept")
   void divergedLogIsKeptIfTheGroupHasRepeatedItsTerm(long seed) throws IOException {
     startGroup(seed);
     assertLogKeptAfterPrefixDeletion(/* repeatsTerm= */ true);

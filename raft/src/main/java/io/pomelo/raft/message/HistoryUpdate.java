@@ -15,8 +15,22 @@ import java.util.UUID;
 public record HistoryUpdate(
     boolean isResponseRequired, List<StoredPrefix> prefixes, List<TermBoundary> boundaries)
     implements PeerMessage {
-  /** In the committed log, {@code previousTerm} ends and {@code nextTerm} begins at a position. */
-  public record TermBoundary(long position, long previousTerm, long nextTerm) implements Encodable {
+  /**
+   * In the committed log, {@code previousTerm} ends and {@code nextTerm} begins at a position.
+   *
+   * @param firstChecksum that of the first entry of {@code nextTerm}, or 0 if it is unknown
+   */
+  public record TermBoundary(long position, long previousTerm, long nextTerm, int firstChecksum)
+      implements Encodable {
+    /** Returns whether {@code other} begins the same term in another history. */
+    public boolean conflictsWith(TermBoundary other) {
+      return nextTerm == other.nextTerm
+          && (position != other.position
+              || (firstChecksum != other.firstChecksum
+                  && firstChecksum != 0
+                  && other.firstChecksum != 0));
+    }
+
     /** Returns whether no log can have both this boundary and {@code point}. */
     public boolean conflictsWith(CommitPoint point) {
       return point.endPosition() > position ? point.term() < nextTerm : point.term() > previousTerm;
@@ -24,7 +38,11 @@ public record HistoryUpdate(
 
     @Override
     public void encode(ByteBuf target) {
-      target.writeLong(position).writeLong(previousTerm).writeLong(nextTerm);
+      target
+          .writeLong(position)
+          .writeLong(previousTerm)
+          .writeLong(nextTerm)
+          .writeInt(firstChecksum);
     }
 
     /** Decodes a list that is the last field of {@code source}, and may be absent. */
@@ -32,7 +50,9 @@ public record HistoryUpdate(
       return source.isReadable()
           ? Wire.readList(
               source,
-              _ -> new TermBoundary(source.readLong(), source.readLong(), source.readLong()))
+              _ ->
+                  new TermBoundary(
+                      source.readLong(), source.readLong(), source.readLong(), source.readInt()))
           : List.of();
     }
   }

@@ -179,9 +179,7 @@ public final class DivergenceDetector {
    */
   private boolean checkRestart(int leaderId, LogPoint leaderStart) {
     CommitPoint committed = witnessedCommits.getCommittedPoint();
-    if (!group.isVoter()
-        || log.getLast().equals(log.getStart())
-        || committed.term() == leaderStart.term()) {
+    if (!group.isVoter() || log.getLast().equals(log.getStart())) {
       return true;
     }
     HistoryUpdate history = restoreDetector.queryLeaderHistory(leaderId).orElse(null);
@@ -198,7 +196,15 @@ public final class DivergenceDetector {
               + log.getEndPosition());
       return false;
     }
-    if (history.boundaries().stream().anyMatch(boundary -> boundary.conflictsWith(committed))) {
+    if (history.boundaries().stream()
+        .anyMatch(
+            boundary ->
+                boundary.conflictsWith(committed)
+                    || persistentState.getTermBoundaries().stream()
+                        .anyMatch(
+                            local ->
+                                local.nextTerm() == committed.term()
+                                    && boundary.conflictsWith(local)))) {
       recordDivergence(leaderId, "that leader's history lacks the commit " + committed);
       return false;
     }

@@ -159,7 +159,14 @@ public final class RestoreDetector {
         end = log.findTermEnd(nextTerm - 1)) {
       // A boundary that is not durable could be replaced after a crash and a promotion.
       if (end.endPosition() < positions.getDurableCommitPosition()) {
-        boundaries.addFirst(new TermBoundary(end.endPosition(), end.term(), nextTerm));
+        // A term's first entry has normally just been committed, and so is still cached.
+        LogPoint first = log.findPoint(end.index() + 1);
+        boundaries.addFirst(
+            new TermBoundary(
+                end.endPosition(),
+                end.term(),
+                nextTerm,
+                first.index() > end.index() ? first.checksum() : 0));
       }
       nextTerm = end.term();
     }
