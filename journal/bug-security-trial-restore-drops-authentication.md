@@ -5,6 +5,9 @@
 - **Cause:** The backup did not record that its cluster was secured.
 - **Fix:** The manifest records it. A restore secures a new directory and refuses an unsecured one, unless given `--insecure`. For a backup of release 0.2.0, it replays the controller to see whether credentials existed.
 - **Test:** `SecuredBackupTest`.
-- **Open:** A backup of release 0.2.0 whose cluster had only `admin` looks unsecured, because its content is that of an unsecured cluster's backup. Securing both would break
-  the restore of unsecured clusters. `SecuredBackupTest#oldBackupOfAClusterWithOnlyTheAdministratorIsSecured` is expected to fail.
+- **Second case:** A cluster of release 0.2.0 that had only `admin` looked unsecured. Its log names the credential of each producer session, so the restore now searches for one
+  (`SecuredBackupTest#oldBackupWithAMessageOfTheAdministratorIsSecured`). That reads the log of an unsecured 0.2.0 backup once more.
+- **Open:** If no such session is left in the log, the manifest, the metadata and the commands are those of an unsecured cluster. Securing both would break the documented
+  restore of unsecured clusters. `SecuredBackupTest#oldBackupOfAClusterWithOnlyTheAdministratorIsSecured` shows that for a cluster without a producer, for which no fix exists, and is expected to fail.
+  Sessions that only a checkpoint has are not searched.
 - **Not a bug:** A node starts unsecured if an operator removes its `security-directory`, since that setting is what turns security on.

@@ -173,6 +173,7 @@ public final class Node implements AutoCloseable {
     if (security != null) {
       // Before the responses are flushed, so that a version is enforced once a client has seen it.
       Broker broker = replicas.getBroker();
+      credentialVersion.scanLog(replicas.getBrokerReplica().getExport());
       // A backup may have credentials that were deleted since.
       boolean mayHaveLostMetadata =
           replicas.getBrokerReplica().isRestored()

@@ -84,9 +84,6 @@ class SecuredBackupTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "security-trial-restore-drops-authentication",
-      message = "the backup is secured")
   void oldBackupWithAMessageOfTheAdministratorIsSecured() throws IOException {
     assertOldBackupSecured(backupsWithMessage, 1);
   }

@@ -1,18 +1,22 @@
 package io.pomelo.raft.export;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.raft.apply.Checkpointer;
 import io.pomelo.raft.config.ReplicaEnvironment;
 import io.pomelo.raft.snapshot.SnapshotFiles;
+import io.pomelo.raft.state.EntryPayload;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.checkpoint.CheckpointFile;
 import io.pomelo.storage.log.CommitLog;
+import io.pomelo.storage.log.LogEntry;
 import io.pomelo.storage.log.LogPoint;
 import io.pomelo.storage.log.ReadCallback;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Serves a replica's log and checkpoint to a tool, which sets the pace. Used on the replica thread.
@@ -43,6 +47,59 @@ public final class ReplicaExport {
       log.readEntries(previous.endPosition(), MAX_LOG_READ_BYTES, callback);
     } else {
       callback.onRead(Unpooled.EMPTY_BUFFER);
+    }
+  }
+
+  /**
+   * Visits the commands of {@code commandType} that the log now has after the newest checkpoint,
+   * committed or not. {@code completion} receives whether all could be read.
+   */
+  public void scanCommands(
+      int commandType, Consumer<ByteBuf> visitor, Consumer<Boolean> completion) {
+    new CommandScan(commandType, visitor, completion)
+        .readAfter(checkpointer.getNewestPositions().applied());
+  }
+
+  private final class CommandScan implements ReadCallback {
+    private final long endPosition = log.getEndPosition();
+    private final int commandType;
+    private final Consumer<ByteBuf> visitor;
+    private final Consumer<Boolean> completion;
+
+    CommandScan(int commandType, Consumer<ByteBuf> visitor, Consumer<Boolean> completion) {
+      this.commandType = commandType;
+      this.visitor = visitor;
+      this.completion = completion;
+    }
+
+    void readAfter(LogPoint previous) {
+      if (previous.endPosition() >= endPosition) {
+        completion.accept(true);
+      } else {
+        readLog(new ReadLogRequest(previous), this);
+      }
+    }
+
+    @Override
+    public void onRead(ByteBuf entries) {
+      LogPoint last = null;
+      for (int offset = entries.readerIndex();
+          offset < entries.writerIndex();
+          offset += LogEntry.getSize(entries, offset)) {
+        last = LogEntry.getPoint(entries, offset);
+      }
+      EntryPayload.visitCommands(entries, commandType, visitor);
+      entries.release();
+      if (last == null) {
+        completion.accept(false);
+      } else {
+        readAfter(last);
+      }
+    }
+
+    @Override
+    public void onFailure(IOException failure) {
+      completion.accept(false);
     }
   }
 

@@ -5,6 +5,7 @@ import io.pomelo.protocol.FormatVersion;
 import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.storage.log.LogEntry;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /**
@@ -69,6 +70,23 @@ public final class EntryPayload {
       commandOffset = bodyOffset + bodyLength;
     }
     return commandOffset;
+  }
+
+  /**
+   * Passes the body of each command of {@code commandType} in {@code entries} to {@code visitor}.
+   */
+  public static void visitCommands(ByteBuf entries, int commandType, Consumer<ByteBuf> visitor) {
+    for (int offset = entries.readerIndex(); offset < entries.writerIndex(); ) {
+      int endOffset = offset + LogEntry.getSize(entries, offset);
+      for (int command = getFirstCommandOffset(entries, offset); command < endOffset; ) {
+        int bodyLength = entries.getInt(command + 1);
+        if (entries.getUnsignedByte(command) == commandType) {
+          visitor.accept(entries.slice(command + COMMAND_HEADER_SIZE, bodyLength));
+        }
+        command += COMMAND_HEADER_SIZE + bodyLength;
+      }
+      offset = endOffset;
+    }
   }
 
   private static int checkSupported(int formatVersion) {

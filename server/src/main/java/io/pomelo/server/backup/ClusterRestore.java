@@ -92,13 +92,24 @@ public final class ClusterRestore {
   /** Returns whether the backed-up cluster was secured or, if that is unknown, had credentials. */
   public boolean isSecured() throws IOException {
     Boolean secured = manifest.secured();
-    return secured != null
-        ? secured
-        : new GroupCopyReader(backup, manifest.findGroup(ClusterView.CONTROLLER).orElseThrow())
-                .readMetadata(manifest.decodePlan())
-                .getCredentials()
-                .version()
-            > 0;
+    if (secured != null) {
+      return secured;
+    }
+    if (new GroupCopyReader(backup, manifest.findGroup(ClusterView.CONTROLLER).orElseThrow())
+            .readMetadata(manifest.decodePlan())
+            .getCredentials()
+            .version()
+        > 0) {
+      return true;
+    }
+    // The metadata does not list the credential "admin".
+    for (BackupManifest.GroupCopy group : manifest.groups()) {
+      if (group.groupId() != ClusterView.CONTROLLER
+          && new GroupCopyReader(backup, group).hasAuthenticatedSession()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public BackupSummary getSummary() {

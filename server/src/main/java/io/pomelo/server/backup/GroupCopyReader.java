@@ -1,10 +1,13 @@
 package io.pomelo.server.backup;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.controller.Controller;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.raft.apply.CheckpointPositions;
 import io.pomelo.raft.machine.DetachedLog;
 import io.pomelo.raft.state.EntryPayload;
@@ -16,6 +19,7 @@ import io.pomelo.storage.log.LogEntry;
 import io.pomelo.storage.log.LogPoint;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Interprets one group's checkpoint and log in a backup whose chunks have been verified. */
 record GroupCopyReader(BackupDirectory backup, GroupCopy copy) {
@@ -64,6 +68,29 @@ record GroupCopyReader(BackupDirectory backup, GroupCopy copy) {
       }
     }
     return controller.getMetadata();
+  }
+
+  /**
+   * Returns whether a credential has opened a producer session in this log, which is a broker
+   * group's.
+   */
+  boolean hasAuthenticatedSession() throws IOException {
+    AtomicBoolean isFound = new AtomicBoolean();
+    for (LogChunk chunk : copy.log()) {
+      EntryPayload.visitCommands(
+          backup.readChunk(chunk.chunk()),
+          CommandType.OPEN_SESSION,
+          body -> {
+            OpenSessionRequest.decode(body);
+            if (!Wire.readString(body).isEmpty()) {
+              isFound.set(true);
+            }
+          });
+      if (isFound.get()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<LogChunk> listChunksFrom(LogPoint point) {

@@ -1,7 +1,10 @@
 package io.pomelo.server.security;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.CommandType;
+import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.security.CredentialTable;
+import io.pomelo.raft.export.ReplicaExport;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.WriteQueue;
@@ -25,6 +28,8 @@ public final class CredentialVersionFile {
   private final ChecksummedFile file;
   private final WriteQueue writes;
   private long version;
+  private boolean isScanStarted;
+  private boolean isScanEnded;
 
   public CredentialVersionFile(
       Path dataDirectory, FileSystem fileSystem, StorageExecutors executors) {
@@ -44,6 +49,29 @@ public final class CredentialVersionFile {
   }
 
   /**
+   * On its first call, searches the log for a version that the previous process enforced before it
+   * had written the file. A replica applies only commands that are durable in its own log.
+   */
+  public void scanLog(ReplicaExport log) {
+    if (!isScanStarted) {
+      isScanStarted = true;
+      log.scanCommands(
+          CommandType.UPDATE_METADATA,
+          body -> {
+            CredentialTable logged =
+                body.isReadable() ? MetadataUpdate.decode(body).credentials() : null;
+            if (logged != null && logged.version() > version) {
+              storeVersion(logged.version());
+            }
+          },
+          isComplete -> {
+            version = isComplete ? version : Long.MAX_VALUE;
+            isScanEnded = true;
+          });
+    }
+  }
+
+  /**
    * Returns whether the node may enforce {@code credentials}, and then stores their version.
    *
    * @param isCurrent whether the replica has caught up; a promotion can lower the version
@@ -51,9 +79,13 @@ public final class CredentialVersionFile {
   public boolean tryAdoptVersion(CredentialTable credentials, boolean isCurrent) {
     long newVersion = credentials.version();
     if (newVersion > version || (newVersion < version && isCurrent)) {
-      version = newVersion;
-      writes.submitTask(() -> file.write(target -> target.writeLong(newVersion)));
+      storeVersion(newVersion);
     }
-    return newVersion == version;
+    return newVersion == version && (isScanEnded || isCurrent);
+  }
+
+  private void storeVersion(long newVersion) {
+    version = newVersion;
+    writes.submitTask(() -> file.write(target -> target.writeLong(newVersion)));
   }
 }

@@ -13,7 +13,6 @@ import io.pomelo.client.PomeloClient;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.security.AuthenticateRequest;
 import io.pomelo.server.admin.NodeClient;
@@ -40,9 +39,6 @@ class RevocationTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "security-deleted-credential-returns-after-crash",
-      message = "response after the restart")
   void nodeWithoutALeaderRefusesCredentialWhoseVersionItCouldNotStore(@TempDir Path directory)
       throws IOException {
     assertRevocationSurvivesRestart(directory, /* isVersionWriteBlocked= */ true);
