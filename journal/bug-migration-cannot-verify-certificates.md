@@ -3,5 +3,5 @@
 - **Found by:** a model that ran a migration to a secured cluster.
 - **Symptom:** With the client's options for verifying certificates, the command refused the right one, and ended with a stack trace.
 - **Cause:** Netty 4.2 checks host names by default, and `NettyRemotingClient` gives it none.
-- **Fix:** `bin/migrate-from-rocketmq` turns that check off, as it is in the Netty of RocketMQ's own release. The authority is still verified.
-- **Test:** None in the suite, which does not run the script. In one run each, a migration to a secured cluster with a leader kill completed, and one that trusted another authority failed.
+- **Fix:** The command turns that check off, as it is in the Netty of RocketMQ's own release. The authority is still verified.
+- **Test:** `MigrationScenarioTest#verifiesTheCertificatesOfASecuredTarget`, with the right authority and with another.

@@ -66,6 +66,8 @@ public final class MigrateCommand implements Callable<Integer> {
   }
 
   public static void main(String[] arguments) {
+    // RocketMQ's client gives Netty no host name, so a check of it would refuse every certificate.
+    System.setProperty("io.netty.handler.ssl.defaultEndpointVerificationAlgorithm", "NONE");
     System.exit(
         new MigrateCommand(new InputStreamReader(System.in, UTF_8), System.err::println)
             .runCommand(arguments));

@@ -5,14 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.pomelo.client.AdminClient;
+import io.pomelo.client.Credentials;
+import io.pomelo.client.MessageQuery;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.compatibility.TestCluster;
+import io.pomelo.migration.MigrateCommand;
+import io.pomelo.protocol.security.Permission;
+import io.pomelo.protocol.security.Quotas;
+import io.pomelo.protocol.security.Secret;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -145,6 +152,97 @@ class MigrationScenarioTest extends Scenario {
                 .map(message -> message.getBrokerName() + message.getQueueId())
                 .distinct())
         .hasSize(1);
+  }
+
+  /** No delay ends during the test, so none of these messages can move as backlog. */
+  @Test
+  void movesEachKindOfPendingDelay() throws Exception {
+    createTopics(2, "a", "b");
+    failMessage(sendToSelectedQueue(producer, createMessage("retried")), HOUR_LEVEL);
+    MigrationOperator operator = startMigration();
+    Message level = createMessage("level");
+    level.setDelayTimeLevel(HOUR_LEVEL);
+    sendToSelectedQueue(producer, level);
+    long dueTimeMs = System.currentTimeMillis() + HOUR_MS;
+    producer.recallMessage(
+        topic,
+        sendToSelectedQueue(producer, createMessage("recalled", "TIMER_DELIVER_MS", dueTimeMs))
+            .getRecallHandle());
+    sendToSelectedQueue(producer, createMessage("timer", "TIMER_DELIVER_MS", dueTimeMs));
+    SendResult backlog = sendToSelectedQueue(producer, createMessage("backlog"));
+    awaitEndOffset(backlog.getMessageQueue(), backlog.getQueueOffset() + 1);
+
+    operator.confirmStep("Start the applications");
+    operator.confirmStep("complete");
+
+    assertThat(operator.getOutput()).anyMatch(line -> line.startsWith("Moved 3 pending"));
+    awaitDeliveries("retried 1", "backlog 0");
+    assertThat(targetAdmin.getMessages().findTimers(MessageQuery.ALL.withTopic(topic)).readPage(10))
+        .hasSize(2);
+  }
+
+  /** RocketMQ's client reads its TLS settings once per JVM, so the command has its own. */
+  @Test
+  void verifiesTheCertificatesOfASecuredTarget(@TempDir Path directory) throws Exception {
+    createSourceTopic(topic, "a", 1);
+    awaitRoute(1);
+    sendToBroker(createMessage("backlog"), "a");
+    awaitEndOffset(getQueue("a"), 1);
+    Path secured = directory.resolve("secured");
+    Path other = directory.resolve("other");
+    LocalCluster.builder(other).secure().build();
+    try (LocalCluster cluster =
+        LocalCluster.builder(secured)
+            .secure()
+            .memoryBudget(256L << 20)
+            .diskBudget(256L << 20)
+            .budgets(new Settings().set(Setting.ROCKETMQ_DRAIN_TIME, "0s"))
+            .start()) {
+      Secret secret = Secret.generateRandom();
+      Credentials admin = Credentials.readFile(secured.resolve("admin.credentials"));
+      try (PomeloClient client =
+          PomeloClient.builder().servers(cluster.getServers()).credentials(admin).build()) {
+        client.newAdminClient().createTopic(topic, 1);
+        client
+            .newAdminClient()
+            .getCredentials()
+            .createCredential("migration", secret, List.of(Permission.ADMIN), Quotas.NONE);
+      }
+
+      assertThat(runSecuredMigration(cluster, secret, other)).contains("error: found no route");
+      assertThat(runSecuredMigration(cluster, secret, secured))
+          .contains("Copied 1 messages", "The migration is complete");
+    }
+  }
+
+  /** Returns the output of a command that trusts the authority of {@code clusterDirectory}. */
+  private String runSecuredMigration(LocalCluster cluster, Secret secret, Path clusterDirectory)
+      throws Exception {
+    Path log = clusterDirectory.resolve("migration.log");
+    ProcessBuilder command =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "-Drocketmq.log.root=" + clusterDirectory,
+                "-Dtls.test.mode.enable=false",
+                "-Dtls.client.authServer=true",
+                "-Dtls.client.trustCertPath=" + clusterDirectory.resolve("authority/ca.crt"),
+                "--class-path",
+                System.getProperty("java.class.path"),
+                MigrateCommand.class.getName(),
+                "--source=" + source.getNameServer(),
+                "--target=" + cluster.getConfigs().getFirst().rocketMqAddress(),
+                "--target-tls",
+                topic)
+            .redirectInput(Files.writeString(clusterDirectory.resolve("input"), "\n\n").toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile());
+    command.environment().put("TARGET_ACCESS_KEY", "migration");
+    command.environment().put("TARGET_SECRET_KEY", secret.value());
+    Process process = command.start();
+    addResource(process::destroyForcibly);
+    process.waitFor();
+    return Files.readString(log);
   }
 
   @Test
