@@ -171,7 +171,7 @@ final class FailedMessages {
     } else if (timers.recordArrival(message) && message.getQueueOffset() >= state.committedOffset) {
       int attempt = message.getReconsumeTimes();
       if (addSurplus(new RetryId(topic.group(), message, attempt), -1) < 0) {
-        sendRetry(createRetry(topic.group(), message, attempt, topic.originalTopic()));
+        sendRetry(createRetry(topic.group(), message, attempt, 0, topic.originalTopic()));
       }
     }
   }
@@ -193,7 +193,9 @@ final class FailedMessages {
     for (MessageExt message : source.readMessages(queue, receipt.offset(), receipt.offset() + 1)) {
       int attempt = message.getReconsumeTimes() + (unacknowledged.countsAsAttempt() ? 1 : 0);
       if (addSurplus(new RetryId(receipt.group(), message, attempt), 1) > 0) {
-        sendRetry(createRetry(receipt.group(), message, attempt, originalTopic));
+        sendRetry(
+            createRetry(
+                receipt.group(), message, attempt, unacknowledged.visibleTimeMs(), originalTopic));
       }
     }
   }
@@ -217,8 +219,12 @@ final class FailedMessages {
   }
 
   private static Message createRetry(
-      String group, MessageExt message, int attempt, @Nullable String originalTopic) {
-    Message retry = MessageCopies.copyRetry(message, group, attempt);
+      String group,
+      MessageExt message,
+      int attempt,
+      long dueTimeMs,
+      @Nullable String originalTopic) {
+    Message retry = MessageCopies.copyRetry(message, group, attempt, dueTimeMs);
     if (originalTopic != null) {
       MessageAccessor.putProperty(retry, MessageConst.PROPERTY_RETRY_TOPIC, originalTopic);
     }

@@ -32,7 +32,7 @@ final class InvisibleMessages {
   /** One receipt of a message. A change of the invisible time replaces it with another. */
   record Receipt(String group, MessageQueue queue, long offset, long popTimeMs) {}
 
-  record Unacknowledged(Receipt receipt, boolean countsAsAttempt) {}
+  record Unacknowledged(Receipt receipt, boolean countsAsAttempt, long visibleTimeMs) {}
 
   /**
    * @param reviveQueue null while the checkpoint is in the wheel
@@ -135,7 +135,11 @@ final class InvisibleMessages {
     List<Unacknowledged> messages = new ArrayList<>();
     checkpoints.forEach(
         (receipt, checkpoint) ->
-            messages.add(new Unacknowledged(receipt, checkpoint.countsAsAttempt())));
+            messages.add(
+                new Unacknowledged(
+                    receipt,
+                    checkpoint.countsAsAttempt(),
+                    receipt.popTimeMs() + checkpoint.invisibleTimeMs())));
     checkpoints.clear();
     messages.sort(Comparator.comparingLong(message -> message.receipt().offset()));
     return messages;

@@ -14,6 +14,9 @@ final class MessageCopies {
           "TIMER_(DELAY_SEC|DELAY_MS|DELAY_LEVEL|DELIVER_MS|ENQUEUE_MS|DEQUEUE_MS|OUT_MS|ROLL_TIMES|ROLL_LABEL)|E_T|DELAY|REAL_TOPIC|REAL_QID"
               + "|TRAN_MSG|TRAN_PREPARED_QUEUE_OFFSET|PGROUP|MIN_OFFSET|MAX_OFFSET|CLUSTER|MSG_REGION|TRACE_ON");
 
+  /** Pomelo removes this property. Without it, the delay follows the attempt count. */
+  private static final String RETRY_DUE_TIME = "POMELO_RETRY_DUE_MS";
+
   private MessageCopies() {}
 
   static Message copyMessage(MessageExt original, String topic) {
@@ -32,9 +35,10 @@ final class MessageCopies {
     return copy;
   }
 
-  /** Returns a retry of {@code group}, which the target delays according to {@code attempt}. */
-  static Message copyRetry(MessageExt original, String group, int attempt) {
+  /** Returns a retry of {@code group}, which the target delivers at {@code dueTimeMs}. */
+  static Message copyRetry(MessageExt original, String group, int attempt, long dueTimeMs) {
     Message copy = copyMessage(original, MixAll.getRetryTopic(group));
+    MessageAccessor.putProperty(copy, RETRY_DUE_TIME, Long.toString(dueTimeMs));
     MessageAccessor.setReconsumeTime(copy, Integer.toString(attempt));
     MessageAccessor.setMaxReconsumeTimes(copy, Integer.toString(Integer.MAX_VALUE));
     return copy;
@@ -42,7 +46,7 @@ final class MessageCopies {
 
   /** Returns a retry above its limit, for which the target creates the dead-letter topic. */
   static Message copyDeadLetter(MessageExt original, String group) {
-    Message copy = copyRetry(original, group, Math.max(1, original.getReconsumeTimes()));
+    Message copy = copyRetry(original, group, Math.max(1, original.getReconsumeTimes()), 0);
     MessageAccessor.setMaxReconsumeTimes(copy, "0");
     return copy;
   }

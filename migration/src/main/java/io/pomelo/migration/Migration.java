@@ -13,6 +13,8 @@ import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageConst;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.common.message.MessageQueue;
+import org.apache.rocketmq.remoting.protocol.subscription.GroupRetryPolicy;
+import org.apache.rocketmq.remoting.protocol.subscription.SubscriptionGroupConfig;
 
 /** The steps of one migration. None of them changes the source. */
 final class Migration {
@@ -106,6 +108,36 @@ final class Migration {
         .flatMap(group -> Stream.of(MixAll.getRetryTopic(group), MixAll.getDLQTopic(group)))
         .flatMap(topic -> source.listRoutedQueues(topic).stream())
         .forEach(this::addBroker);
+    copyGroupSettings();
+  }
+
+  /**
+   * A gRPC consumer has no such settings of its own. A broker creates a missing group with the
+   * defaults, so other values take precedence, and FIFO over all.
+   */
+  private void copyGroupSettings() {
+    Map<String, SubscriptionGroupConfig> configsByGroup = new TreeMap<>();
+    for (String brokerName : brokerNames) {
+      for (SubscriptionGroupConfig config : source.listGroupConfigs(brokerName)) {
+        if (groups.contains(config.getGroupName()) && !hasDefaultSettings(config)) {
+          configsByGroup.merge(
+              config.getGroupName(),
+              config,
+              (known, other) -> other.isConsumeMessageOrderly() ? other : known);
+        }
+      }
+    }
+    String targetBroker = mirrorsByTopic.values().iterator().next().getFirstTargetBroker();
+    configsByGroup.values().forEach(config -> target.storeGroupConfig(targetBroker, config));
+  }
+
+  private static boolean hasDefaultSettings(SubscriptionGroupConfig config) {
+    SubscriptionGroupConfig defaults = new SubscriptionGroupConfig();
+    GroupRetryPolicy policy = config.getGroupRetryPolicy();
+    return !config.isConsumeMessageOrderly()
+        && config.getRetryMaxTimes() == defaults.getRetryMaxTimes()
+        && policy.getType() == defaults.getGroupRetryPolicy().getType()
+        && policy.getCustomizedRetryPolicy() == null;
   }
 
   private void addBroker(MessageQueue queue) {
@@ -142,7 +174,7 @@ final class Migration {
       timerCount.increment();
     } else if (groups.contains(getGroup(topic))) {
       failedMessages.sendRetry(
-          MessageCopies.copyRetry(timer, getGroup(topic), timer.getReconsumeTimes()));
+          MessageCopies.copyRetry(timer, getGroup(topic), timer.getReconsumeTimes(), dueTimeMs));
     }
   }
 

@@ -2,6 +2,7 @@ package io.pomelo.migration;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,7 @@ import org.apache.rocketmq.remoting.protocol.header.QueryConsumerOffsetRequestHe
 import org.apache.rocketmq.remoting.protocol.header.UpdateConsumerOffsetRequestHeader;
 import org.apache.rocketmq.remoting.protocol.route.QueueData;
 import org.apache.rocketmq.remoting.protocol.route.TopicRouteData;
+import org.apache.rocketmq.remoting.protocol.subscription.SubscriptionGroupConfig;
 
 /** One of the two clusters, through RocketMQ's protocol. Thread-safe. */
 @SuppressWarnings("deprecation") // Only the pull consumer reads a given offset of a system topic.
@@ -220,6 +222,23 @@ final class RemoteCluster implements BrokerReader, AutoCloseable {
                 .getGroupList());
     groups.remove(MixAll.TOOLS_CONSUMER_GROUP);
     return groups;
+  }
+
+  /** The request for a single group would create it if the broker lacks it. */
+  Collection<SubscriptionGroupConfig> listGroupConfigs(String brokerName) {
+    MessageQueue queue = new MessageQueue("", brokerName, 0);
+    return retryCall(() -> getApi().getAllSubscriptionGroup(getMaster(queue), TIMEOUT_MS))
+        .getSubscriptionGroupTable()
+        .values();
+  }
+
+  void storeGroupConfig(String brokerName, SubscriptionGroupConfig config) {
+    MessageQueue queue = new MessageQueue("", brokerName, 0);
+    retryCall(
+        () -> {
+          getApi().createSubscriptionGroup(getMaster(queue), config, TIMEOUT_MS);
+          return config;
+        });
   }
 
   OptionalLong findCommittedOffset(String group, MessageQueue queue) {

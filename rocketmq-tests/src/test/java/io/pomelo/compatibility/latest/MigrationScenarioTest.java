@@ -1,11 +1,13 @@
 package io.pomelo.compatibility.latest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.Credentials;
+import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
@@ -55,6 +57,7 @@ import org.apache.rocketmq.remoting.protocol.header.ChangeInvisibleTimeRequestHe
 import org.apache.rocketmq.remoting.protocol.header.ExtraInfoUtil;
 import org.apache.rocketmq.remoting.protocol.header.PopMessageRequestHeader;
 import org.apache.rocketmq.remoting.protocol.header.UpdateConsumerOffsetRequestHeader;
+import org.apache.rocketmq.remoting.protocol.subscription.CustomizedRetryPolicy;
 import org.apache.rocketmq.remoting.protocol.subscription.SubscriptionGroupConfig;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -118,7 +121,7 @@ class MigrationScenarioTest extends Scenario {
   void movesSelectedQueuesDelayLevelsAndRetriesButNoRecalledTimer() throws Exception {
     createTopics(2, "a", "b");
     sendToSelectedQueue(producer, createMessage("consumed"));
-    failMessage(sendToSelectedQueue(producer, createMessage("retried")), HOUR_LEVEL);
+    failMessage(sendToSelectedQueue(producer, createMessage("retried")), 3);
     MigrationOperator operator = startMigration();
     Message level = createMessage("level");
     level.setDelayTimeLevel(3);
@@ -176,7 +179,8 @@ class MigrationScenarioTest extends Scenario {
     operator.confirmStep("complete");
 
     assertThat(operator.getOutput()).anyMatch(line -> line.startsWith("Moved 3 pending"));
-    awaitDeliveries("retried 1", "backlog 0");
+    awaitDeliveries("backlog 0");
+    assertPendingRetries("retried 1");
     assertThat(targetAdmin.getMessages().findTimers(MessageQuery.ALL.withTopic(topic)).readPage(10))
         .hasSize(2);
   }
@@ -274,7 +278,8 @@ class MigrationScenarioTest extends Scenario {
     operator.confirmStep("Start the applications");
     operator.confirmStep("complete");
 
-    awaitDeliveries("backlog 0", "invisible 1", "extended 1", "revived 2", "invisible again 2");
+    awaitDeliveries("backlog 0", "revived 2");
+    assertPendingRetries("invisible 1", "extended 1", "invisible again 2");
     assertThat(operator.getOutput()).anyMatch(line -> line.startsWith("Moved 4 pending"));
   }
 
@@ -309,6 +314,32 @@ class MigrationScenarioTest extends Scenario {
     operator.confirmStep("complete");
 
     awaitDeliveries("backlog 0");
+  }
+
+  @Test
+  void movesTheSettingsOfAConsumerGroup() throws Exception {
+    createTopics(1, "a", "b");
+    commitOffset(getQueue("a"), 0);
+    SubscriptionGroupConfig config = new SubscriptionGroupConfig();
+    config.setGroupName(group);
+    config.setConsumeMessageOrderly(true);
+    config.setRetryMaxTimes(3);
+    config
+        .getGroupRetryPolicy()
+        .setCustomizedRetryPolicy(new CustomizedRetryPolicy(new long[] {1000, 7000}));
+    sourceApi.createSubscriptionGroup(source.getBrokerAddress("b"), config, TIMEOUT_MS);
+
+    startMigration().confirmStep("Start the applications");
+
+    SubscriptionGroupConfig moved =
+        sourceApi
+            .getAllSubscriptionGroup(getTargetAddress(), TIMEOUT_MS)
+            .getSubscriptionGroupTable()
+            .getOrDefault(group, new SubscriptionGroupConfig());
+    assertThat(moved.isConsumeMessageOrderly()).as("the group is FIFO").isTrue();
+    assertThat(moved.getRetryMaxTimes()).isEqualTo(3);
+    assertThat(moved.getGroupRetryPolicy().getCustomizedRetryPolicy().getNext())
+        .containsExactly(1000, 7000);
   }
 
   @Test
@@ -352,7 +383,8 @@ class MigrationScenarioTest extends Scenario {
     operator.confirmStep("Start the applications");
     operator.confirmStep("complete");
 
-    awaitDeliveries("second queue 1", "due 1", "delayed 1");
+    awaitDeliveries("second queue 1", "due 1");
+    assertPendingRetries("delayed 1");
   }
 
   @Test
@@ -379,12 +411,7 @@ class MigrationScenarioTest extends Scenario {
     targetAdmin.alterTopic(retryTopic, TopicSettings.NONE.withBacklogQuotaBytes(1 << 20));
     operator.awaitPrompt("Start the applications");
 
-    List<MessageExt> received = consumeTarget();
-    awaitBodies(received, List.of("retried"));
-    assertThat(received)
-        .filteredOn(message -> getBody(message).equals("retried"))
-        .extracting(MessageExt::getReconsumeTimes)
-        .containsExactly(1);
+    assertPendingRetries("retried 1");
   }
 
   @Test
@@ -584,6 +611,22 @@ class MigrationScenarioTest extends Scenario {
                 .extracting(message -> getBody(message) + " " + message.getReconsumeTimes())
                 .containsOnly(expected));
     assertThat(received).extracting(MessageExt::getTopic).containsOnly(topic);
+  }
+
+  /** Each expected retry is a body and a reconsume count, and had a delay of at least an hour. */
+  private void assertPendingRetries(String... expected) {
+    List<MessageDetails> retries =
+        targetAdmin.getMessages().findTimers(MessageQuery.ALL.withTopic(retryTopic)).readPage(100);
+    assertThat(retries)
+        .as("pending retries")
+        .allMatch(retry -> retry.deliverAtMs() > System.currentTimeMillis() + HOUR_MS * 3 / 4)
+        .allMatch(retry -> topic.equals(retry.properties().get(MessageConst.PROPERTY_RETRY_TOPIC)))
+        .extracting(
+            retry ->
+                new String(retry.body(), UTF_8)
+                    + " "
+                    + retry.properties().get("rocketmq.envelope").split(" ", -1)[3])
+        .containsExactlyInAnyOrder(expected);
   }
 
   /** Receives {@code count} messages as RocketMQ's gRPC proxy does, and returns them by body. */

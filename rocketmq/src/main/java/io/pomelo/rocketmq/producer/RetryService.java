@@ -46,6 +46,9 @@ final class RetryService {
   private static final Set<String> CLIENT_PROPERTIES =
       Set.of(CONSUME_START_TIME, "RECONSUME_TIME", "MAX_RECONSUME_TIMES");
 
+  /** The migration sets this, so that a retry keeps the due time that it had in RocketMQ. */
+  private static final String RETRY_DUE_TIME = "POMELO_RETRY_DUE_MS";
+
   private record Copy(RocketMqMessage message, @Nullable OriginTopic originTopic) {}
 
   private final Gateway gateway;
@@ -171,6 +174,11 @@ final class RetryService {
         delayLevel == AUTOMATIC_DELAY_LEVEL ? reconsumeCount + DELAY_LEVEL_OFFSET : delayLevel;
     copy.getProperties()
         .put(MessageProperties.DELAY_LEVEL, Long.toString(isDeadLetter ? 0 : level));
+    String movedDueTime = copy.getProperties().remove(RETRY_DUE_TIME);
+    long dueTimeMs =
+        movedDueTime != null && movedDueTime.matches("\\d{1,13}")
+            ? Math.max(Long.parseLong(movedDueTime), gateway.getWallTimeMs())
+            : DueTimes.addLevelDelay(level, gateway.getWallTimeMs());
     if (!isDeadLetter) {
       // After a refusal, the consumer retries the message itself, with all its properties.
       MessageProperties.checkEncodedSize(copy.getProperties());
@@ -181,9 +189,7 @@ final class RetryService {
     Message message =
         (isDeadLetter
                 ? copy.toBuilder(TopicNames.getDeadLetterTopic(group), MessageRecord.NOT_DELAYED)
-                : copy.toBuilder(
-                    TopicNames.getRetryTopic(group),
-                    DueTimes.addLevelDelay(level, gateway.getWallTimeMs())))
+                : copy.toBuilder(TopicNames.getRetryTopic(group), dueTimeMs))
             .build();
     return gateway
         .createMissingTopic(message.getTopic(), 1)
