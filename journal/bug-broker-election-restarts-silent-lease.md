@@ -5,6 +5,7 @@
 - **Cause:** The leader suspended a member only if its connection closed, or after an election. The next leader gave every other member a full lease.
 - **Fix:** The leader suspends any member that has been silent for 1 s. From format version 3, the command also states the rest of the lease.
 - **Test:** `ConsumerFailoverScenarioTest.electionDoesNotRestartTheLeaseOfASilentMember`, seen failing before, and `LeaseTest`.
+  On real processes, with a consumer paused and the leader killed 2.5 s later, the latest timer took 7.0 s before the fix and 4.2 s after it, in one run each.
 - **Elsewhere:** 280 scripted runs combined four consumer faults, nine node faults or none, and seven offsets from -1 to 3.9 s. A clean close was at most 1.4 s late.
   The runs with a killed or powerless consumer were repeated after the fix. Nothing explains lateness beyond 9 s, which was seen only on saturated cores.
 - **Cost:** Two commands for each member that is silent for 1 s and returns. An election no longer saves a member that has been silent for 4.2 s.

@@ -45,6 +45,7 @@ gives that symptom, and the tests failed before their fixes:
 | A push consumer keeps the end that it was told when it reconnects, or when the leader changes, and the new connection knew no query | The node asks the client in which queues it has offsets | `StoppedBroadcastTest.pushConsumerSkipsNothingIfItReconnects...` |
 
 A push consumer with `CONSUME_FROM_TIMESTAMP` searches instead of asking for the end, and now gets the same correction (`pushConsumerThatStartsAtATimeSkipsNothingAcrossASplit`).
+That test fails only if the table's last fix is removed too, because asking the client also corrects this case.
 
 ### `KEYS`
 
