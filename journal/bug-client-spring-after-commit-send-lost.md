@@ -5,7 +5,7 @@
 - **Cause:** Spring still shows an active transaction there, but nothing commits the outcome row.
 - **Fix:** `send` refuses a call whose innermost transactional stack frame is that callback.
 - **Test:** `OrderFlowTest.sendAfterTheCommitIsRefused`.
-- **Elsewhere:** `afterCompletion` was already refused. A `@Transactional` method that the callback calls, and that only joins the finished transaction,
+- **Elsewhere:** [`afterCompletion`](bug-client-spring-event-listener-send-lost.md). A `@Transactional` method that the callback calls, and that only joins the finished transaction,
   is refused too (`OrderFlowTest.methodThatJoinsTheCommittedTransactionIsRefused`).
 - **Second case:** On the stack, a joining `TransactionTemplate`, nested joining methods and another database's transaction all look like `REQUIRES_NEW`, which must work.
   `CommitTracker` now listens to every transaction manager bean, and marks a connection before the first `afterCommit` callback runs. Three tests failed without it:

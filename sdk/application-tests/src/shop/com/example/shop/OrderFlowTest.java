@@ -2,6 +2,7 @@ package com.example.shop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.zaxxer.hikari.HikariDataSource;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -14,11 +15,14 @@ import io.pomelo.client.TransactionState;
 import io.pomelo.server.embedded.EmbeddedBroker;
 import io.pomelo.spring.PomeloTransactions;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.test.context.SpringBootTest;
@@ -349,6 +353,33 @@ class OrderFlowTest {
 
     awaitHistory("outer", "CREATED");
     assertThat(TransactionSynchronizationManager.getResourceMap()).isEmpty();
+  }
+
+  /** A TransactionalEventListener runs in this callback. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void methodThatJoinsTheCompletedTransactionIsRefused(boolean rollsBack) {
+    AtomicReference<Throwable> failure = new AtomicReference<>();
+    TransactionSynchronization callback =
+        new TransactionSynchronization() {
+          @Override
+          public void afterCompletion(int status) {
+            failure.set(
+                catchThrowable(() -> shop.createOrder("completed-" + status, LONG_TIMEOUT)));
+            shop.createOrderSeparately("listener-" + rollsBack, LONG_TIMEOUT);
+          }
+        };
+
+    databaseTransactions.executeWithoutResult(
+        status -> {
+          TransactionSynchronizationManager.registerSynchronization(callback);
+          if (rollsBack) {
+            status.setRollbackOnly();
+          }
+        });
+
+    assertThat(failure.get()).isInstanceOf(IllegalTransactionStateException.class);
+    awaitHistory("listener-" + rollsBack, "CREATED");
   }
 
   private void runAfterCommit(Runnable action) {

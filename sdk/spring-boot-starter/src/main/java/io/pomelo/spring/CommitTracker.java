@@ -1,6 +1,9 @@
 package io.pomelo.spring;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +16,18 @@ import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /**
- * Tracks which connections of the current thread a transaction manager bean has committed. Spring
- * shows their transactions as active during afterCommit callbacks, and lets other code join them.
+ * Tracks the connections of the current thread whose transaction a transaction manager bean has
+ * ended. Spring shows such a transaction as active during its afterCommit and afterCompletion
+ * callbacks, and lets other code join it.
  */
 final class CommitTracker implements BeanPostProcessor {
-  static boolean isCommitted(ConnectionHolder connection) {
-    return TransactionSynchronizationManager.getResource(new MarkerKey(connection))
-            instanceof CommitMarker marker
-        && marker.isCommitted;
+  /** The keys are weak, because a manager does not report every failed commit to its listeners. */
+  private static final ThreadLocal<Map<ConnectionHolder, CommitMarker>> MARKERS =
+      ThreadLocal.withInitial(WeakHashMap::new);
+
+  static boolean hasTransactionEnded(ConnectionHolder connection) {
+    CommitMarker marker = MARKERS.get().get(connection);
+    return marker != null && marker.hasEnded;
   }
 
   @Override
@@ -30,15 +37,13 @@ final class CommitTracker implements BeanPostProcessor {
       manager.setTransactionExecutionListeners(
           Stream.concat(
                   manager.getTransactionExecutionListeners().stream(),
-                  Stream.of(new BeginListener()))
+                  Stream.of(new ExecutionListener()))
               .collect(Collectors.toCollection(ArrayList::new)));
     }
     return bean;
   }
 
-  private record MarkerKey(ConnectionHolder connection) {}
-
-  private static final class BeginListener implements TransactionExecutionListener {
+  private static final class ExecutionListener implements TransactionExecutionListener {
     @Override
     public void afterBegin(TransactionExecution transaction, @Nullable Throwable failure) {
       if (failure != null
@@ -47,24 +52,39 @@ final class CommitTracker implements BeanPostProcessor {
         return;
       }
       // A connection that already has a marker belongs to an enclosing transaction.
-      for (Object resource :
-          TransactionSynchronizationManager.getResourceMap().values().toArray()) {
+      for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
         if (resource instanceof ConnectionHolder connection
-            && !TransactionSynchronizationManager.hasResource(new MarkerKey(connection))) {
-          CommitMarker marker = new CommitMarker(new MarkerKey(connection));
-          TransactionSynchronizationManager.bindResource(marker.key, marker);
+            && !MARKERS.get().containsKey(connection)) {
+          CommitMarker marker = new CommitMarker(transaction);
+          MARKERS.get().put(connection, marker);
           TransactionSynchronizationManager.registerSynchronization(marker);
         }
       }
     }
+
+    /**
+     * Runs after all synchronizations. A later transaction may reuse a holder that the application
+     * has bound.
+     */
+    @Override
+    public void afterCommit(TransactionExecution transaction, @Nullable Throwable failure) {
+      MARKERS.get().values().removeIf(marker -> marker.transaction.refersTo(transaction));
+    }
+
+    @Override
+    public void afterRollback(TransactionExecution transaction, @Nullable Throwable failure) {
+      afterCommit(transaction, failure);
+    }
   }
 
   private static final class CommitMarker implements TransactionSynchronization {
-    private final MarkerKey key;
-    private boolean isCommitted;
+    /** Weak, because the transaction references the marker's key. */
+    private final WeakReference<TransactionExecution> transaction;
 
-    CommitMarker(MarkerKey key) {
-      this.key = key;
+    private boolean hasEnded;
+
+    CommitMarker(TransactionExecution transaction) {
+      this.transaction = new WeakReference<>(transaction);
     }
 
     @Override
@@ -74,12 +94,12 @@ final class CommitTracker implements BeanPostProcessor {
 
     @Override
     public void afterCommit() {
-      isCommitted = true;
+      hasEnded = true;
     }
 
     @Override
     public void afterCompletion(int status) {
-      TransactionSynchronizationManager.unbindResourceIfPossible(key);
+      hasEnded = true;
     }
   }
 }

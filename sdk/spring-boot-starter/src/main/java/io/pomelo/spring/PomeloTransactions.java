@@ -98,7 +98,7 @@ public final class PomeloTransactions implements AutoCloseable {
         && TransactionSynchronizationManager.getResource(
                 Objects.requireNonNull(transactionManager.getDataSource()))
             instanceof ConnectionHolder connection
-        && !CommitTracker.isCommitted(connection)
+        && !CommitTracker.hasTransactionEnded(connection)
         && (!connection.isSynchronizedWithTransaction() || hasJdbcTransaction())) {
       return connection;
     }
