@@ -8,13 +8,15 @@ import io.pomelo.storage.file.MemoryFileSystem;
 import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullVolumeStartTest {
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @Timeout(180)
-  void nodeStartsIfOverwritesNeedSpace() throws IOException {
+  void nodeStartsIfOverwritesNeedSpace(boolean isReleasedSpaceTaken) throws IOException {
     try (InProcessCluster cluster = new InProcessCluster()) {
       cluster.startCluster(1);
       MemoryFileSystem fileSystem = cluster.getNode(2).fileSystem;
@@ -30,7 +32,7 @@ class FullVolumeStartTest {
       fileSystem.setFaultInjector(
           (operation, path) -> {
             if (operation == MemoryFileSystem.Operation.WRITE
-                && fileSystem.getUsedBytes() >= usedBytes) {
+                && (isReleasedSpaceTaken || fileSystem.getUsedBytes() >= usedBytes)) {
               throw new DiskFullException(path, null);
             }
           });

@@ -4,11 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +37,9 @@ public final class MirroredFile {
    */
   private boolean isDirectorySyncDue;
 
+  /** The recovered value, while it may be durable only in the primary file. */
+  private @Nullable ByteBuf unmirroredEnvelope;
+
   public MirroredFile(FileSystem fileSystem, Path directory, String name, FileFormat format) {
     this.fileSystem = fileSystem;
     this.directory = directory;
@@ -44,8 +49,8 @@ public final class MirroredFile {
   }
 
   /**
-   * Returns the newest payload after making it durable in both files, or null if no write has
-   * completed. Call it once, before any write.
+   * Returns the newest payload after making it durable, or null if no write has completed. Call it
+   * once, before any write.
    *
    * @throws CorruptionException if both files are damaged
    */
@@ -65,7 +70,15 @@ public final class MirroredFile {
         handle.sync();
       }
       fileSystem.syncDirectory(directory);
-      overwriteFile(primaryPayload == null ? primary : secondary, envelope);
+      try {
+        overwriteFile(primaryPayload == null ? primary : secondary, envelope);
+      } catch (DiskFullException e) {
+        // Equal copies show that the primary was synced, since the secondary is written after that.
+        if (!Objects.equals(primaryPayload, secondaryPayload)) {
+          throw e;
+        }
+        unmirroredEnvelope = envelope;
+      }
       return payload;
     }
     if (fileSystem.exists(secondary)) {
@@ -92,6 +105,10 @@ public final class MirroredFile {
 
   /** Replaces the value atomically and durably. */
   public void write(Encodable payload) throws IOException {
+    if (unmirroredEnvelope != null) {
+      overwriteFile(secondary, unmirroredEnvelope);
+      unmirroredEnvelope = null;
+    }
     ByteBuf envelope = format.encode(payload);
     boolean isFirstWrite = !fileSystem.exists(secondary);
     overwriteFile(primary, envelope);

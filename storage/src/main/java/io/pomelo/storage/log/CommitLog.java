@@ -46,6 +46,12 @@ public final class CommitLog implements LogRetention, AutoCloseable {
   private LogPoint submitted;
   private LogPoint durable;
 
+  /**
+   * The end of the entries that recovery has found. They are readable at once, but durable only
+   * with the first manifest, because their marker's sync may have failed.
+   */
+  private long recoveredPosition;
+
   /** Discarded entries may be on disk up to here. At first, a crash may have left any. */
   private long discardedEndPosition = Long.MAX_VALUE;
 
@@ -66,12 +72,15 @@ public final class CommitLog implements LogRetention, AutoCloseable {
     this.files = recovered.files();
     this.clock = clock;
     this.concurrentMarkers = options.concurrentMarkers();
-    this.durableManifest = recovered.manifest();
-    this.writeEpoch = durableManifest.marker().writeEpoch();
+    this.durableManifest = recovered.durableManifest();
+    this.writeEpoch = recovered.manifest().marker().writeEpoch();
+    this.isManifestOutdated = !isEpochDurable();
+    this.lastProgressNanos = clock.getMonotonicNanos();
     this.durable = durableManifest.marker().point();
-    this.submitted = durable;
+    this.submitted = recovered.manifest().marker().point();
+    this.recoveredPosition = submitted.endPosition();
     this.lostPoint = durableManifest.lostPoint();
-    this.index = new PointIndex(durableManifest);
+    this.index = new PointIndex(recovered.manifest());
     this.cache = new TailCache(allocator, executors, options.tailCacheBytes());
     this.reader =
         new LogReader(
@@ -80,7 +89,7 @@ public final class CommitLog implements LogRetention, AutoCloseable {
             executors,
             allocator,
             index,
-            () -> durable.endPosition(),
+            () -> Math.max(durable.endPosition(), recoveredPosition),
             this::inspectFailure);
     this.nominalSegmentSize = options.getNominalSegmentSize(files.segmentSize());
     this.pool = new SegmentPool(files, nominalSegmentSize);
@@ -95,6 +104,10 @@ public final class CommitLog implements LogRetention, AutoCloseable {
             this::advanceDurable);
     this.repair =
         new LogRepair(this, index, new EntryVerifier(files, allocator), pipeline, executors);
+    if (!isEpochDurable()) {
+      MarkerPayload payload = recovered.markerFile().getLastPayload();
+      pipeline.submitSegmentTask(() -> payload.restoreEntries(files));
+    }
     if (recovered.firstDamage() != null) {
       repair.repairRecoveredLog(recovered.firstDamage());
     }
@@ -297,7 +310,7 @@ public final class CommitLog implements LogRetention, AutoCloseable {
     if (discardedEndPosition > 0 && isEpochDurable()) {
       long startPosition = submitted.endPosition();
       long endPosition = Math.max(startPosition, discardedEndPosition);
-      pipeline.submitErasure(() -> pool.eraseEntries(startPosition, endPosition));
+      pipeline.submitSegmentTask(() -> pool.eraseEntries(startPosition, endPosition));
       discardedEndPosition = 0;
     }
     if (submitted.index() < getLast().index()
@@ -417,6 +430,7 @@ public final class CommitLog implements LogRetention, AutoCloseable {
 
   private void startWriteEpoch(LogPoint point) {
     writeEpoch++;
+    recoveredPosition = Math.min(recoveredPosition, point.endPosition());
     discardedEndPosition = Math.max(discardedEndPosition, submitted.endPosition());
     submitted = point;
     isManifestOutdated = true;

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.MirroredFile;
@@ -42,12 +43,17 @@ final class LogRecovery {
    */
   private static final int MAX_SKIPPED_SEGMENTS = 4;
 
-  /** An open log directory, whose {@code manifest} is durable and describes the whole log. */
+  /**
+   * An open log directory, whose {@code manifest} describes the whole log.
+   *
+   * @param durableManifest the same, or its predecessor if the disk had no space for it
+   */
   record RecoveredLog(
       SegmentFiles files,
       SyncMarkerFile markerFile,
       MirroredFile manifestFile,
       LogManifest manifest,
+      LogManifest durableManifest,
       EntryVerifier.@Nullable DamagedEntry firstDamage) {}
 
   private final SegmentFiles files;
@@ -124,18 +130,42 @@ final class LogRecovery {
       }
       LogRecovery recovery =
           new LogRecovery(files, oldManifest, markerFile.recover(oldManifest.marker()));
-      markerFile.getLastPayload().restoreEntries(files);
-      LogManifest manifest = recovery.findEnd(checkpointPoint, allocator);
-      manifestFile.write(manifest);
-      return new RecoveredLog(files, markerFile, manifestFile, manifest, recovery.firstDamage);
+      LogManifest manifest;
+      LogManifest durableManifest = oldManifest;
+      try {
+        markerFile.getLastPayload().restoreEntries(files);
+        manifest = recovery.findEnd(checkpointPoint, allocator);
+        manifestFile.write(manifest);
+        durableManifest = manifest;
+      } catch (DiskFullException e) {
+        if (payload == null || !recovery.mayDeferWrites()) {
+          throw e;
+        }
+        manifest = recovery.findEnd(checkpointPoint, allocator);
+        if (recovery.lostPoint != null) {
+          throw e;
+        }
+      }
+      return new RecoveredLog(
+          files, markerFile, manifestFile, manifest, durableManifest, recovery.firstDamage);
     } catch (IOException | RuntimeException e) {
       markerFile.close();
       throw e;
     }
   }
 
+  /**
+   * Without a reserve to release, an intact log opens and waits for space, as a running one does.
+   */
+  private boolean mayDeferWrites() throws IOException {
+    return isMarkerExact
+        && lostPoint == null
+        && new DiskReserve(files, files.segmentSize()).isEmpty();
+  }
+
   private LogManifest findEnd(LogPoint checkpointPoint, ByteBufAllocator allocator)
       throws IOException {
+    index = new PointIndex(oldManifest);
     seekToCheckpoint(checkpointPoint);
     try (EntryScanner scanner = openScanner(allocator)) {
       scanToMarker(scanner);

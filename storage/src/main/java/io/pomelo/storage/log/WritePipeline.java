@@ -116,9 +116,9 @@ final class WritePipeline implements Closeable {
     }
   }
 
-  /** Runs {@code erasure} after the submitted entries are written, and before any later ones. */
-  void submitErasure(StorageExecutors.IoTask erasure) {
-    executeStage(entryWrites, segmentWriter, erasure);
+  /** Runs {@code task} after the submitted entries are written, and before any later ones. */
+  void submitSegmentTask(StorageExecutors.IoTask task) {
+    executeStage(entryWrites, segmentWriter, task);
   }
 
   /** Writes the latest marker to both slots. */

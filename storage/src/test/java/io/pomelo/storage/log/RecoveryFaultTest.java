@@ -3,12 +3,12 @@ package io.pomelo.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.file.FileDamage;
 import io.pomelo.storage.file.MemoryFileSystem;
 import io.pomelo.storage.file.MemoryFileSystem.Operation;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -78,8 +78,9 @@ class RecoveryFaultTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "core-btrfs-start-fails-after-reserve", message = "no disk space is left")
   void startNeedsNoSpaceOnceTheReserveIsUsedUp() throws IOException {
+    fixture.writeEntries(1, 3);
+    List<LogPoint> points = fixture.readAllPoints();
     fixture.killProcess();
     fileSystem.delete(LogFixture.DIRECTORY.resolve("reserve"));
     fileSystem.setFaultInjector(
@@ -90,5 +91,18 @@ class RecoveryFaultTest {
         });
 
     fixture.openLog(LogPoint.ORIGIN);
+
+    points.addAll(fixture.writeEntries(1, 1));
+    assertThat(fixture.readAllPoints()).isEqualTo(points);
+    assertThat(fixture.log.getDurable()).isNotEqualTo(points.getLast());
+
+    fileSystem.setFaultInjector(MemoryFileSystem.FaultInjector.NONE);
+    fixture.clock.advanceMs(1100);
+    fixture.runUntilIdle();
+    fixture.clock.advanceMs(1100);
+    fixture.runUntilIdle();
+    assertThat(fixture.log.getDurable()).isEqualTo(points.getLast());
+    fixture.restartLog(LogPoint.ORIGIN);
+    assertThat(fixture.readAllPoints()).isEqualTo(points);
   }
 }
