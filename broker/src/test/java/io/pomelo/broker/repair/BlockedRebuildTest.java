@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.broker.Broker;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.retention.BrokerGroup;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicConfig;
@@ -202,6 +205,24 @@ class BlockedRebuildTest {
         () -> leader.getExecutors().coldRead.setPaused(group.getTimeMs() < busyUntilMs.get()));
 
     fixture.brokers.awaitRecovery(replaceFollower(fixture.brokers));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "storage-rebuild-exceeds-disk-budget", message = "less than or equal")
+  void followerThatCommitsDependOnStaysWithinTheBudgetWhileItCannotCompact() {
+    BrokerGroup brokers = new BrokerGroup();
+    brokers.producer.send(
+        TestMessage.of(brokers.createTopic("orders", TopicConfig.DEFAULT), "a", "unconsumed"));
+    List<SimulatedNode<Broker>> followers =
+        brokers.group.getOtherNodes(brokers.group.awaitLeader());
+    followers.getFirst().kill();
+    followers.getLast().getExecutors().background.setPaused(true);
+
+    try {
+      brokers.sendTraffic(1.5);
+    } catch (PomeloException e) {
+      assertThat(e.getErrorCode()).isEqualTo(ErrorCode.DISK_FULL);
+    }
   }
 
   private static SimulatedNode<Broker> replaceFollower(BrokerGroup brokers) {

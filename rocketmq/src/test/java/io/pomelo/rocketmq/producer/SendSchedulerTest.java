@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.pomelo.client.runtime.ManualRuntime;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.rocketmq.remoting.ConnectionBudgets;
 import io.pomelo.rocketmq.remoting.HeaderFormat;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.zip.DeflaterInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,6 +90,24 @@ class SendSchedulerTest {
     heavy.close().syncUninterruptibly();
     completeSends();
     assertThat(listStartedTopics()).containsExactly("first", "one-way");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "remoting-heavy-producer-starves-light-one",
+      message = "sends before the light one")
+  void plainSendsOfAHeavyClientDelayALightOneByOneWindow() {
+    for (int index = 0; index < 40; index++) {
+      writeSend(heavy, Map.of("b", "heavy-" + index), new byte[BODY_BYTES / 8], 0);
+    }
+    writeSend(openChannel(), Map.of("b", "light"), new byte[1], 0);
+    runtime.advanceMs(1);
+
+    assertThat(listStartedTopics().indexOf("light")).as("sends before the light one").isEqualTo(8);
+
+    IntStream.range(0, 4).forEach(_ -> completeSends());
+    assertThat(listStartedTopics().stream().filter(topic -> !topic.equals("light")))
+        .isEqualTo(IntStream.range(0, 40).mapToObj(index -> "heavy-" + index).toList());
   }
 
   private void completeSends() {
