@@ -5,5 +5,5 @@
   The marks also grew with the number of stored messages. No run exhausted the heap.
 - **Cause:** Each of the three meters kept a deque of objects for each queue, with a further mark for every 4,096 messages.
 - **Fix:** A queue's marks are one byte array of differences. A meter divides 524,288 marks among the queues, and each gets between 4 and 1,024.
-- **Test:** `QueueMeterTest`, seen failing before.
+- **Test:** `QueueMeterTest`, seen failing before. In the same run on real processes, the leader had 56 MB.
 - **Cost:** With fewer marks, the leader reads more index entries to measure a long backlog that is being consumed. This was not measured.

@@ -6,5 +6,6 @@
 - **Fix:** It also discards the old state if the budget cannot hold both, after the sender has read the whole snapshot.
 - **Test:** `BlockedRebuildTest#rebuildStaysWithinTheBudgetOnALargerDisk`, in simulation. The first observation has no reproducer, so its cause may have been the limit below.
 - **Failed attempt:** Doing so for small snapshots too delayed them, and a follower with a long log then exceeded its budget in `CompactionScenarioTest`.
-- **Limit, by reading:** A replica can still receive the log faster than it compacts it.
+- **Open, without an attempt:** A follower that commits depend on pauses for at most 3 s, so it exceeds its budget if its compaction stalls for longer.
+  `BlockedRebuildTest#followerThatCommitsDependOnStaysWithinTheBudgetWhileItCannotCompact` shows that, and is expected to fail. A fix must refuse the group's sends although the disk has space.
 - **Cost:** Such a snapshot is transferred twice.

@@ -38,3 +38,13 @@ one machine needed five times the CPU time of another for a message. Without a f
 | [PullOverload](rocketmq-overload.md) for 60 s, one core a node | Not recorded | Timers at most 3.6, **6.6** and 4.8 s late. The last two were within the first 15 s of a cold cluster; later ones were at most 3.7 s late |
 
 The benchmark's checker reported no other violation.
+
+## The failed sends, in the simulator
+
+Neither failure above recurred in the cluster of `OverloadScenarioTest`, with three seeds each.
+
+| Fault | Load | Result |
+|---|---|---|
+| The leader's disk at 100 operations a second, and later at 5 MiB/s, for 10 s each | 60% of the processors' capacity | No failed send; the longest took 258 ms |
+| The same | 80%, which exceeds the 75% that two nodes can deliver | About 8% of the heavy clients' sends failed, and none of the light client's |
+| All disks halved, for 8 s | 2,000 and 4,000 messages/s | No failed send of the light client; its p99 was 68 to 124 ms |

@@ -13,10 +13,13 @@ import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -45,6 +48,11 @@ final class SendScheduler {
   private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(SendAge.MAX_AGE_MS);
   private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(100);
 
+  // All connections share one producer, which is a FIFO. A connection whose unanswered sends reach
+  // both limits therefore waits here, where it delays no other.
+  private static final long WINDOW_HEAP_BYTES = 2 << 20;
+  private static final int WINDOW_SEND_COUNT = 4;
+
   /**
    * Stores a decoded send, unless that takes until {@code deadline}, when its client may give up.
    */
@@ -64,8 +72,15 @@ final class SendScheduler {
     /** The virtual time of start-time fair queuing. It is constant while the sender is queued. */
     long servedBytes;
 
+    long unansweredBytes;
+    int unansweredCount;
+
     Sender(SendAge age) {
       this.age = age;
+    }
+
+    boolean isWindowFull() {
+      return unansweredBytes >= WINDOW_HEAP_BYTES && unansweredCount >= WINDOW_SEND_COUNT;
     }
   }
 
@@ -76,7 +91,10 @@ final class SendScheduler {
   private final PeriodicTask expiryTask;
   private final Map<RemotingConnection, Sender> senders = new HashMap<>();
 
-  /** Exactly the senders that have waiting sends. */
+  /** The senders that have waiting sends and a full window. */
+  private final Set<Sender> blockedSenders = new LinkedHashSet<>();
+
+  /** Exactly the other senders that have waiting sends. */
   private final PriorityQueue<Sender> waitingSenders =
       new PriorityQueue<>(Comparator.comparingLong(sender -> sender.servedBytes));
 
@@ -146,19 +164,44 @@ final class SendScheduler {
       throw newRefusal("it arrived " + ageMs + " ms after its born time");
     }
     boolean wasIdle = sender.waitingSends.isEmpty();
-    if (wasIdle && !SendRequest.expandsWhenDecoded(request)) {
-      return handler.storeSend(
-          request, SendRequest.decode(request), computeDeadline(request, bornNanos));
+    if (wasIdle && !sender.isWindowFull() && !SendRequest.expandsWhenDecoded(request)) {
+      return storeWithinWindow(sender, request, SendRequest.decode(request), bornNanos);
     }
     WaitingSend send = new WaitingSend(request, bornNanos, new CompletableFuture<>());
     sender.waitingSends.add(send);
     if (wasIdle) {
-      sender.servedBytes = Math.max(sender.servedBytes, minServedBytes);
-      waitingSenders.add(sender);
+      enqueueSender(sender);
     }
     scheduleSlice();
     expiryTask.ensureScheduled();
     return send.response();
+  }
+
+  private void enqueueSender(Sender sender) {
+    sender.servedBytes = Math.max(sender.servedBytes, minServedBytes);
+    (sender.isWindowFull() ? blockedSenders : waitingSenders).add(sender);
+  }
+
+  /** A send with a key does not count, since it may wait for another broker group's outage. */
+  private CompletableFuture<RemotingResponse> storeWithinWindow(
+      Sender sender, RemotingRequest request, SendRequest send, long bornNanos) {
+    CompletableFuture<RemotingResponse> response =
+        handler.storeSend(request, send, computeDeadline(request, bornNanos));
+    if (SendRequest.mayHaveOrderKey(request)) {
+      return response;
+    }
+    long byteCount = send.estimateHeapBytes();
+    sender.unansweredBytes += byteCount;
+    sender.unansweredCount++;
+    return response.whenComplete(
+        (_, _) -> {
+          sender.unansweredBytes -= byteCount;
+          sender.unansweredCount--;
+          if (!sender.isWindowFull() && blockedSenders.remove(sender)) {
+            enqueueSender(sender);
+            scheduleSlice();
+          }
+        });
   }
 
   /**
@@ -212,10 +255,10 @@ final class SendScheduler {
       minServedBytes = sender.servedBytes;
       WaitingSend send = sender.waitingSends.remove();
       if (!refuseIfExpired(send)) {
-        sender.servedBytes += startSend(send);
+        sender.servedBytes += startSend(sender, send);
       }
       if (!sender.waitingSends.isEmpty()) {
-        waitingSenders.add(sender);
+        enqueueSender(sender);
       }
     }
     isSliceScheduled = false;
@@ -223,17 +266,14 @@ final class SendScheduler {
   }
 
   /** Returns the bytes that count against the sender's share. */
-  private long startSend(WaitingSend waiting) {
+  private long startSend(Sender sender, WaitingSend waiting) {
     CompletableFuture<RemotingResponse> response = waiting.response();
     try {
       SendRequest send = SendRequest.decode(waiting.request());
       var _ =
           chargeUntilComplete(
                   send.estimateHeapBytes(),
-                  handler.storeSend(
-                      waiting.request(),
-                      send,
-                      computeDeadline(waiting.request(), waiting.bornNanos())))
+                  storeWithinWindow(sender, waiting.request(), send, waiting.bornNanos()))
               .whenComplete(
                   (result, failure) -> {
                     if (failure == null) {
@@ -251,7 +291,13 @@ final class SendScheduler {
   }
 
   private boolean refuseExpiredSends() {
-    waitingSenders.removeIf(
+    refuseExpiredSends(waitingSenders);
+    refuseExpiredSends(blockedSenders);
+    return !waitingSenders.isEmpty() || !blockedSenders.isEmpty();
+  }
+
+  private void refuseExpiredSends(Collection<Sender> queuedSenders) {
+    queuedSenders.removeIf(
         sender -> {
           while (!sender.waitingSends.isEmpty()
               && refuseIfExpired(sender.waitingSends.getFirst())) {
@@ -259,7 +305,6 @@ final class SendScheduler {
           }
           return sender.waitingSends.isEmpty();
         });
-    return !waitingSenders.isEmpty();
   }
 
   /** A one-way send never expires, because its client would not learn of that. */

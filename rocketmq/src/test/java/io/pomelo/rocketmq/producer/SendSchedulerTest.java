@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.pomelo.client.runtime.ManualRuntime;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.rocketmq.remoting.ConnectionBudgets;
 import io.pomelo.rocketmq.remoting.HeaderFormat;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
@@ -76,6 +75,21 @@ class SendSchedulerTest {
   }
 
   @Test
+  void plainSendsOfAHeavyClientDelayALightOneByOneWindow() {
+    for (int index = 0; index < 40; index++) {
+      writeSend(heavy, Map.of("b", "heavy-" + index), new byte[BODY_BYTES / 8], 0);
+    }
+    writeSend(openChannel(), Map.of("b", "light"), new byte[1], 0);
+    runtime.advanceMs(1);
+
+    assertThat(listStartedTopics().indexOf("light")).as("sends before the light one").isEqualTo(8);
+
+    IntStream.range(0, 8).forEach(_ -> completeSends());
+    assertThat(listStartedTopics().stream().filter(topic -> !topic.equals("light")))
+        .isEqualTo(IntStream.range(0, 40).mapToObj(index -> "heavy-" + index).toList());
+  }
+
+  @Test
   void onlyOneWaySendsOutlastTheirClientsTimeout() throws IOException {
     writeCompressed(heavy, "first", BODY_BYTES, 0);
     writeCompressed(heavy, "expired", BODY_BYTES, 0);
@@ -90,24 +104,6 @@ class SendSchedulerTest {
     heavy.close().syncUninterruptibly();
     completeSends();
     assertThat(listStartedTopics()).containsExactly("first", "one-way");
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "remoting-heavy-producer-starves-light-one",
-      message = "sends before the light one")
-  void plainSendsOfAHeavyClientDelayALightOneByOneWindow() {
-    for (int index = 0; index < 40; index++) {
-      writeSend(heavy, Map.of("b", "heavy-" + index), new byte[BODY_BYTES / 8], 0);
-    }
-    writeSend(openChannel(), Map.of("b", "light"), new byte[1], 0);
-    runtime.advanceMs(1);
-
-    assertThat(listStartedTopics().indexOf("light")).as("sends before the light one").isEqualTo(8);
-
-    IntStream.range(0, 4).forEach(_ -> completeSends());
-    assertThat(listStartedTopics().stream().filter(topic -> !topic.equals("light")))
-        .isEqualTo(IntStream.range(0, 40).mapToObj(index -> "heavy-" + index).toList());
   }
 
   private void completeSends() {
