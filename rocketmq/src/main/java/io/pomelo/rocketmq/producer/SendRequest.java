@@ -1,16 +1,17 @@
 package io.pomelo.rocketmq.producer;
 
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.rocketmq.message.CompressedBodies;
 import io.pomelo.rocketmq.message.Envelope;
 import io.pomelo.rocketmq.message.HostAddress;
 import io.pomelo.rocketmq.message.MessageProperties;
 import io.pomelo.rocketmq.message.RocketMqMessage;
+import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Map;
 
 /**
  * A decoded send.
@@ -49,11 +50,27 @@ record SendRequest(
 
   /** Returns whether an earlier attempt of the same call may have been stored. */
   static boolean mayRepeatAttempt(RemotingRequest request) {
-    Map<String, String> properties = MessageProperties.parseProperties(readProperties(request));
-    UniqueKey key =
-        UniqueKey.tryParse(
-            properties.getOrDefault(MessageProperties.UNIQUE_KEY, ""), readBornTimeMs(request));
+    UniqueKey key = UniqueKey.tryParse(readUniqueKey(request), readBornTimeMs(request));
     return key != null && key.mayBeRepeated();
+  }
+
+  /** Client 4.9.8 gives a batch no key of its own. That of its last item is generated last. */
+  private static String readUniqueKey(RemotingRequest request) {
+    String key =
+        MessageProperties.parseProperties(readProperties(request))
+            .getOrDefault(MessageProperties.UNIQUE_KEY, "");
+    // That client compresses no batch, and a refusal has no budget to decompress one.
+    if (!key.isEmpty()
+        || !isBatch(request)
+        || CompressedBodies.isCompressed(readSystemFlags(request))) {
+      return key;
+    }
+    try {
+      return decode(request).messages().getLast().getProperty(MessageProperties.UNIQUE_KEY);
+    } catch (RemotingException | PomeloException e) {
+      // No attempt of an invalid batch is stored.
+      return "";
+    }
   }
 
   static SendRequest decode(RemotingRequest request) {

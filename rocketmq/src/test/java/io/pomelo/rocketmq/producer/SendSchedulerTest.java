@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.pomelo.client.runtime.ManualRuntime;
@@ -17,6 +18,7 @@ import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,8 @@ import java.util.zip.DeflaterInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SendSchedulerTest {
   private static final int BODY_BYTES = 1 << 20;
@@ -37,10 +41,11 @@ class SendSchedulerTest {
   private final RequestDispatcher dispatcher = new RequestDispatcher();
   private final List<EmbeddedChannel> channels = new ArrayList<>();
   private final EmbeddedChannel heavy = openChannel();
+  private SendScheduler scheduler;
 
   @BeforeEach
   void registerScheduler() {
-    SendScheduler scheduler =
+    scheduler =
         new SendScheduler(
             runtime,
             new PauseDetector(runtime.getClock()),
@@ -104,6 +109,29 @@ class SendSchedulerTest {
     heavy.close().syncUninterruptibly();
     completeSends();
     assertThat(listStartedTopics()).containsExactly("first", "one-way");
+  }
+
+  /** Client 4.9.8 sets UNIQ_KEY only on the items of a batch. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, 14", "10, 0, 1", "10, 1, 14"})
+  void refusalOfARepeatedBatchHasAnUnknownOutcome(
+      int keyAgeMs, int truncatedBytes, int expectedCode) {
+    String properties = "UNIQ_KEY\u0001" + "0".repeat(32) + "\u0002";
+    ByteBuf item = Unpooled.buffer().writeZero(5 * Integer.BYTES).writeShort(properties.length());
+    item.writeCharSequence(properties, UTF_8);
+    long bornAtMs = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli() + keyAgeMs;
+    scheduler.refuseFurtherSends();
+
+    writeSend(
+        heavy,
+        Map.of("b", "orders", "m", "true", "g", Long.toString(bornAtMs)),
+        ByteBufUtil.getBytes(item, 0, item.readableBytes() - truncatedBytes),
+        0);
+
+    heavy.runPendingTasks();
+    ByteBuf frame = heavy.readOutbound();
+    assertThat(frame.toString(UTF_8)).containsPattern("\"code\":" + expectedCode + "\\b");
+    frame.release();
   }
 
   private void completeSends() {
