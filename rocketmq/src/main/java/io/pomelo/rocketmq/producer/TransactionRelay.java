@@ -57,6 +57,7 @@ final class TransactionRelay {
   private final Map<String, BatchingTransactionProducer> producersByGroup = new HashMap<>();
   private final Map<String, TransactionDecider> restrictedDecidersByGroup = new HashMap<>();
   private final CheckRelay checks;
+  private final CheckBalancer balancer;
 
   TransactionRelay(
       Gateway gateway, SessionRegistry sessions, MessageReader reader, ProducerOptions options) {
@@ -66,6 +67,7 @@ final class TransactionRelay {
     this.options = options;
     decider = new TransactionDecider(gateway.getCluster());
     checks = new CheckRelay(gateway, this::findHalfMessage);
+    balancer = new CheckBalancer(gateway.getRuntime());
     sessions.setProducerListener(this::updateProducer);
   }
 
@@ -89,6 +91,9 @@ final class TransactionRelay {
   private CompletableFuture<RemotingResponse> relayDecision(
       RemotingRequest request, MessageId transactionId) {
     long decision = request.getLong("commitOrRollback");
+    if (request.getBoolean("fromTransactionCheck", false)) {
+      balancer.recordAnswer(request.getGroup(), request.getConnection());
+    }
     checks.recordAnswer(transactionId);
     if (decision != COMMIT && decision != ROLLBACK) {
       return CompletableFuture.completedFuture(RemotingResponse.EMPTY);
@@ -179,8 +184,8 @@ final class TransactionRelay {
     half.message()
         .getProperties()
         .put(MessageProperties.CHECK_COUNT, Integer.toString(countCheck(check.transactionId())));
-    members
-        .get(gateway.getRuntime().getRandom().nextInt(members.size()))
+    balancer
+        .selectMember(check.producerGroup(), members)
         .sendOneWay(
             CHECK_TRANSACTION_STATE,
             Map.of(
