@@ -120,7 +120,7 @@ public final class Broker implements StateMachine, RequestHandler {
             dispatcher);
     budgets = new MemoryBudgets(context, checkpoint);
     queues = new QueueTable(context, checkpoint, environment.initialMetadata());
-    timers = new TimerService(context, checkpoint, queues, timerBodies);
+    timers = new TimerService(context, checkpoint, queues, timerBodies, this::findRollback);
     transactions = new TransactionService(context, checkpoint, queues, timers);
     backlog = new ReplicaBacklog(context, timers::getFiringLagMs);
     consumers = new ConsumerService(context, checkpoint, queues, backlog);
@@ -347,5 +347,9 @@ public final class Broker implements StateMachine, RequestHandler {
   @Override
   public void close() {
     components.reversed().forEach(BrokerComponent::close);
+  }
+
+  private long findRollback(long position) {
+    return transactions.findRollback(position);
   }
 }

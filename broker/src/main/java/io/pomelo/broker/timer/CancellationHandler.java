@@ -17,6 +17,7 @@ import io.pomelo.protocol.timer.CancelTimersResponse;
 import io.pomelo.storage.schedule.CancelOutcome;
 import io.pomelo.storage.schedule.ScheduleStore;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Serves CANCEL_TIMERS. Every replica records a cancellation; only the requested one resolves it.
@@ -33,12 +34,16 @@ final class CancellationHandler {
   private int unansweredTimerCount;
 
   CancellationHandler(
-      BrokerContext context, QueueTable queues, ScheduleStore store, HeldTimers heldTimers) {
+      BrokerContext context,
+      QueueTable queues,
+      ScheduleStore store,
+      HeldTimers heldTimers,
+      LongUnaryOperator rollbackFinder) {
     this.context = context;
     this.queues = queues;
     this.store = store;
     this.heldTimers = heldTimers;
-    verifier = new HandleVerifier(context.recordReader(), store);
+    verifier = new HandleVerifier(context.recordReader(), store, rollbackFinder);
   }
 
   void registerHandlers(Dispatcher dispatcher) {

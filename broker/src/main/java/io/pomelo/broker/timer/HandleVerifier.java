@@ -11,6 +11,7 @@ import io.pomelo.storage.schedule.ScheduleStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Checks that an applied cancellation names a timer, which its bucket cannot tell without a scan.
@@ -25,12 +26,18 @@ final class HandleVerifier {
 
   private final RecordReader reader;
   private final ScheduleStore store;
+  private final LongUnaryOperator rollbackFinder;
   private final ArrayDeque<HeaderRead> waitingReads = new ArrayDeque<>();
   private int activeReadCount;
 
-  HandleVerifier(RecordReader reader, ScheduleStore store) {
+  /**
+   * {@code rollbackFinder} maps a half message's position to that of its rolled-back transaction,
+   * or to -1.
+   */
+  HandleVerifier(RecordReader reader, ScheduleStore store, LongUnaryOperator rollbackFinder) {
     this.reader = reader;
     this.store = store;
+    this.rollbackFinder = rollbackFinder;
   }
 
   /** Passes CANCELLED to {@code callback}, unless {@code timer} is proven not to exist. */
@@ -50,9 +57,12 @@ final class HandleVerifier {
         && isHeaderOf(timer, range.buffer(), range.getIndex(timer.position()));
   }
 
-  private static boolean isHeaderOf(Timer timer, ByteBuf buffer, int index) {
+  /** A rolled-back half message keeps its header, but has never been a timer. */
+  private boolean isHeaderOf(Timer timer, ByteBuf buffer, int index) {
     return MessageRecord.isPlausibleHeader(buffer, index)
-        && MessageRecord.getDeliverAtMs(buffer, index) == timer.deliverAtMs();
+        && MessageRecord.getDeliverAtMs(buffer, index) == timer.deliverAtMs()
+        && !(MessageRecord.hasFlag(buffer, index, MessageRecord.FLAG_TRANSACTIONAL)
+            && rollbackFinder.applyAsLong(timer.position()) >= 0);
   }
 
   private void startReads() {
@@ -89,7 +99,8 @@ final class HandleVerifier {
     @Override
     public void onFailure(IOException failure) {
       finishRead();
-      callback.accept(CancelOutcome.CANCELLED);
+      boolean isRolledBack = rollbackFinder.applyAsLong(timer.position()) == timer.position();
+      callback.accept(isRolledBack ? CancelOutcome.NOT_FOUND : CancelOutcome.CANCELLED);
     }
 
     private void finishRead() {

@@ -25,6 +25,7 @@ import io.pomelo.storage.schedule.TimerTargetScan;
 import io.pomelo.storage.staging.TimerBodyStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Holds references to delayed messages, and publishes each to its queue once it is due. */
@@ -49,7 +50,11 @@ public final class TimerService implements BrokerComponent {
 
   /** Restores the timers of {@code checkpoint}, and registers their handlers. This call blocks. */
   public TimerService(
-      BrokerContext context, Checkpoint checkpoint, QueueTable queueTable, TimerBodyStore bodies)
+      BrokerContext context,
+      Checkpoint checkpoint,
+      QueueTable queueTable,
+      TimerBodyStore bodies,
+      LongUnaryOperator rollbackFinder)
       throws IOException {
     this.context = context;
     this.queueTable = queueTable;
@@ -65,7 +70,7 @@ public final class TimerService implements BrokerComponent {
             checkpoint,
             bodies);
     heldTimers = new HeldTimers(checkpoint);
-    new CancellationHandler(context, queueTable, store, heldTimers)
+    new CancellationHandler(context, queueTable, store, heldTimers, rollbackFinder)
         .registerHandlers(context.dispatcher());
     context.dispatcher().registerCommandHandler(CommandType.FIRE_TIMERS, this::applyFire);
     context.dispatcher().registerCommandHandler(CommandType.SPLIT_BUCKET, this::applySplit);

@@ -49,6 +49,28 @@ final class DecisionHistory {
     return false;
   }
 
+  /**
+   * Returns the position of the last remembered transaction from {@code minPosition} to {@code
+   * position} if it was rolled back, and otherwise -1.
+   */
+  long findNearestRollback(long minPosition, long position) {
+    long minEntry = toEntry(minPosition, false);
+    long maxEntry = toEntry(position, true);
+    long nearest = Long.MIN_VALUE;
+    for (int i = 0; i < openCount; i++) {
+      if (openChunk[i] <= maxEntry) {
+        nearest = Math.max(nearest, openChunk[i]);
+      }
+    }
+    for (long[] chunk : fullChunks) {
+      if (chunk[0] <= maxEntry && chunk[CHUNK_SIZE - 1] >= minEntry) {
+        int index = Arrays.binarySearch(chunk, maxEntry);
+        nearest = Math.max(nearest, chunk[index >= 0 ? index : -index - 2]);
+      }
+    }
+    return nearest >= minEntry && nearest % 2 == 0 ? nearest / 2 : -1;
+  }
+
   /** Returns the current state, which any thread may encode later. */
   Encodable captureState() {
     List<long[]> chunks = new ArrayList<>(fullChunks);

@@ -15,6 +15,7 @@ import io.pomelo.broker.transaction.HeldMessages.State;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
@@ -199,6 +200,14 @@ public final class TransactionService implements BrokerComponent {
   /** Returns whether the transaction at {@code position} is remembered as rolled back. */
   public boolean wasRolledBack(long position) {
     return history.containsDecision(position, false);
+  }
+
+  /**
+   * Returns the position of the rolled-back transaction of the decided half message at {@code
+   * position}, or -1. The result is exact only while that message's decision is remembered.
+   */
+  public long findRollback(long position) {
+    return history.findNearestRollback(position - Limits.MAX_COMMAND_BYTES, position);
   }
 
   public SealedQueueHolds getSealedQueueHolds() {

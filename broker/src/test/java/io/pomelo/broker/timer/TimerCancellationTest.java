@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.broker.BrokerFixture;
+import io.pomelo.broker.TestMessage;
+import io.pomelo.broker.transaction.HeldMessageScan;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
@@ -15,6 +17,7 @@ import io.pomelo.protocol.timer.CancelTimersRequest;
 import io.pomelo.protocol.timer.CancelTimersRequest.Timer;
 import io.pomelo.protocol.timer.CancelTimersResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -93,6 +96,38 @@ final class TimerCancellationTest {
     node.advanceMs(1000);
 
     assertThat(cancelTimers(held)).containsExactly(TIMER_NOT_FOUND);
+  }
+
+  @Test
+  void rolledBackTimerIsNotReportedAsCancelled() {
+    Timer rolledBack = prepareDelayed(1000);
+    Timer committed = prepareDelayed(1000);
+    Timer plain = timers.sendDelayed("other", 1000);
+    timers.producer.rollback(rolledBack.position());
+    timers.producer.commit(committed.position());
+
+    assertThat(cancelTimers(rolledBack, committed, plain))
+        .containsExactly(TIMER_NOT_FOUND, NONE, NONE);
+    node.publishCheckpoint();
+    node.restart();
+    assertThat(cancelTimers(rolledBack, committed, plain))
+        .containsExactly(TIMER_NOT_FOUND, NONE, NONE);
+  }
+
+  @Test
+  void laterTimerOfARolledBackTransactionIsNotReportedAsCancelled() {
+    TestMessage message = timers.newDelayedMessage("held", 1000);
+    long position = timers.producer.prepare(message, message);
+    HeldMessageScan scan = node.getBroker().getTransactions().scanHeldMessages(0);
+    List<Timer> handles = new ArrayList<>();
+    while (scan.nextMessage()) {
+      handles.add(new Timer(scan.getPosition(), timers.startMs + 1000));
+    }
+    timers.sendDelayed("other", 1000);
+    timers.producer.rollback(position);
+
+    assertThat(cancelTimers(handles.toArray(Timer[]::new)))
+        .containsExactly(TIMER_NOT_FOUND, TIMER_NOT_FOUND);
   }
 
   @Test
