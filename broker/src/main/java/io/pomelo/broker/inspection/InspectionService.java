@@ -120,7 +120,7 @@ public final class InspectionService implements BrokerComponent {
         transactions.scanHeldMessages(
             Math.max(find.cursor().major(), transactions.findFirstRow(filter.position())));
     while (!page.isFull() && scan.nextMessage()) {
-      if (filter.matchesReference(scan.getPosition(), scan.getKeyHash())
+      if (find.matchesReference(scan.getPosition(), scan.getKeyHash(), scan.getSize())
           && filter.matchesTopic(queues.findTopic(scan.getQueueId(), scan.getPosition()))) {
         page.addCandidate(
             new SearchCandidate(
@@ -144,8 +144,8 @@ public final class InspectionService implements BrokerComponent {
             start.major(),
             start.minor(),
             filter.toMs(),
-            (queueId, position, keyHash) ->
-                filter.matchesReference(position, keyHash)
+            (queueId, position, keyHash, size) ->
+                find.matchesReference(position, keyHash, size)
                     && filter.matchesTopic(queues.findTopic(queueId, position)),
             find.omitsCancelledTimers() ? MAX_FILTERED_MATCHES : page.getMaxCount()),
         new TimerQuery.Listener() {

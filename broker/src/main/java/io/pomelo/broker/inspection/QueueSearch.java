@@ -122,7 +122,7 @@ final class QueueSearch {
         page.sendPage(null);
         return;
       }
-      if (find.filter().matchesReference(position, entries.getKeyHash(index))
+      if (find.matchesReference(position, entries.getKeyHash(index), entries.getSize(index))
           && position < recordEnd
           && visiblePosition >= getFirstVisiblePosition()) {
         long offset = entries.getFirstOffset() + index;

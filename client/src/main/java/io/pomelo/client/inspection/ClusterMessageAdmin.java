@@ -83,6 +83,20 @@ public final class ClusterMessageAdmin implements MessageAdmin {
     return createSearch(query, EnumSet.allOf(Source.class), message -> true);
   }
 
+  /**
+   * Finds the messages of one topic that meet {@code condition}, which must imply one of the {@code
+   * recordSizes}. The query's key is an order key only, so the indexes exclude all other records.
+   */
+  public MessageSearch findMessagesBySize(
+      MessageQuery query, List<Integer> recordSizes, Predicate<MessageDetails> condition) {
+    return createSearch(
+        query,
+        EnumSet.allOf(Source.class),
+        request -> request.withRecordSizes(recordSizes),
+        /* includesLookupKeys= */ false,
+        condition);
+  }
+
   @Override
   public MessageSearch findTimers(MessageQuery query) {
     return createSearch(query, EnumSet.of(Source.TIMERS), message -> true);
@@ -94,6 +108,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
         query,
         EnumSet.of(Source.TIMERS),
         FindMessagesRequest::withoutCancelledTimers,
+        /* includesLookupKeys= */ true,
         message -> message.state() != MessageState.CANCELLED);
   }
 
@@ -211,19 +226,22 @@ public final class ClusterMessageAdmin implements MessageAdmin {
 
   MessageSearch createSearch(
       MessageQuery query, Set<Source> sources, Predicate<MessageDetails> condition) {
-    return createSearch(query, sources, UnaryOperator.identity(), condition);
+    return createSearch(
+        query, sources, UnaryOperator.identity(), /* includesLookupKeys= */ true, condition);
   }
 
   private MessageSearch createSearch(
       MessageQuery query,
       Set<Source> sources,
       UnaryOperator<FindMessagesRequest> requestEditor,
+      boolean includesLookupKeys,
       Predicate<MessageDetails> condition) {
     return new MergingSearch(
         requests,
         () ->
             (query.topic().isEmpty() ? requests.loadView() : requests.loadView(query.topic()))
-                .thenCompose(view -> createReaders(view, query, sources, requestEditor)),
+                .thenCompose(
+                    view -> createReaders(view, query, sources, requestEditor, includesLookupKeys)),
         condition.and(
             message -> query.key().isEmpty() || KeysProperty.hasKey(message, query.key())));
   }
@@ -261,7 +279,8 @@ public final class ClusterMessageAdmin implements MessageAdmin {
                                 source,
                                 location.queueId(),
                                 filter,
-                                maxBodyBytes)
+                                maxBodyBytes,
+                                UnaryOperator.identity())
                             .readFirstMessage());
       }
     }
@@ -272,7 +291,8 @@ public final class ClusterMessageAdmin implements MessageAdmin {
       MetadataLookup view,
       MessageQuery query,
       Set<Source> sources,
-      UnaryOperator<FindMessagesRequest> requestEditor) {
+      UnaryOperator<FindMessagesRequest> requestEditor,
+      boolean includesLookupKeys) {
     List<TopicMetadata> topics =
         query.topic().isEmpty()
             ? view.getMetadata().listTopics()
@@ -295,8 +315,8 @@ public final class ClusterMessageAdmin implements MessageAdmin {
     Function<Supplier<CompletableFuture<Boolean>>, CompletableFuture<MessageFilter>>
         filterSelector =
             sample ->
-                query.key().isEmpty()
-                    ? CompletableFuture.completedFuture(scanFilter)
+                query.key().isEmpty() || !includesLookupKeys
+                    ? CompletableFuture.completedFuture(indexedFilter)
                     : sample.get().thenApply(isUsed -> isUsed ? scanFilter : indexedFilter);
     return LeaderRequests.flatMapEach(
         List.copyOf(sources),
@@ -312,7 +332,8 @@ public final class ClusterMessageAdmin implements MessageAdmin {
                                         topic, KeysProperty.SAMPLED_QUEUE_COUNT / topics.size()))
                             .thenCompose(
                                 filter ->
-                                    createQueueReaders(view, topic, filter, query.maxBodyBytes())))
+                                    createQueueReaders(
+                                        view, topic, filter, query.maxBodyBytes(), requestEditor)))
                 : LeaderRequests.mapEach(
                     view.listAllGroupIds(),
                     groupId ->
@@ -335,7 +356,11 @@ public final class ClusterMessageAdmin implements MessageAdmin {
   }
 
   private CompletableFuture<List<SourceReader>> createQueueReaders(
-      MetadataLookup view, TopicMetadata topic, MessageFilter filter, int maxBodyBytes) {
+      MetadataLookup view,
+      TopicMetadata topic,
+      MessageFilter filter,
+      int maxBodyBytes,
+      UnaryOperator<FindMessagesRequest> requestEditor) {
     return selectQueues(view, topic, filter.keyHash())
         .thenApply(
             queues ->
@@ -348,7 +373,8 @@ public final class ClusterMessageAdmin implements MessageAdmin {
                                 Source.QUEUE,
                                 queue.queueId(),
                                 filter,
-                                maxBodyBytes))
+                                maxBodyBytes,
+                                requestEditor))
                     .toList());
   }
 
@@ -383,13 +409,15 @@ public final class ClusterMessageAdmin implements MessageAdmin {
       Source source,
       int queueId,
       MessageFilter filter,
-      int maxBodyBytes) {
+      int maxBodyBytes,
+      UnaryOperator<FindMessagesRequest> requestEditor) {
     return new SourceReader(
         requests,
         view,
         groupId,
-        new FindMessagesRequest(source, queueId, filter, Cursor.START, 0, maxBodyBytes)
-            .withConsumerGroup(consumerGroup));
+        requestEditor.apply(
+            new FindMessagesRequest(source, queueId, filter, Cursor.START, 0, maxBodyBytes)
+                .withConsumerGroup(consumerGroup)));
   }
 
   /**

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Wire;
+import java.util.List;
 
 /**
  * FIND_MESSAGES: searches one source. The response is a {@link Page} of {@link FoundMessage}s.
@@ -16,6 +17,8 @@ import io.pomelo.protocol.Wire;
  * @param omitsCancelledTimers whether a TIMERS search skips them. An older broker ignores this
  * @param consumerGroup a group whose delivery is listed even if a message has more than {@link
  *     FoundMessage#MAX_DELIVERIES}, or empty. An older broker ignores this
+ * @param recordSizes the sizes of the matching records in bytes, or empty for any size. An older
+ *     broker ignores this
  */
 public record FindMessagesRequest(
     Source source,
@@ -26,8 +29,11 @@ public record FindMessagesRequest(
     int maxBodyBytes,
     boolean includesLateMessages,
     boolean omitsCancelledTimers,
-    String consumerGroup)
+    String consumerGroup,
+    List<Integer> recordSizes)
     implements Encodable {
+  private static final int MAX_RECORD_SIZES = 8;
+
   /** Where a message is referenced. It moves through the sources in this order only. */
   public enum Source {
     /** Half messages and the messages that wait behind them, in no particular order. */
@@ -54,7 +60,8 @@ public record FindMessagesRequest(
         maxBodyBytes,
         /* includesLateMessages= */ false,
         /* omitsCancelledTimers= */ false,
-        "");
+        "",
+        List.of());
   }
 
   /** Asks for the first message that a consumer must read to miss none since {@code timeMs}. */
@@ -69,7 +76,8 @@ public record FindMessagesRequest(
         0,
         /* includesLateMessages= */ true,
         /* omitsCancelledTimers= */ false,
-        "");
+        "",
+        List.of());
   }
 
   /** Returns this search for another page. */
@@ -83,7 +91,8 @@ public record FindMessagesRequest(
         maxBodyBytes,
         includesLateMessages,
         omitsCancelledTimers,
-        consumerGroup);
+        consumerGroup,
+        recordSizes);
   }
 
   public FindMessagesRequest withoutCancelledTimers() {
@@ -96,7 +105,8 @@ public record FindMessagesRequest(
         maxBodyBytes,
         includesLateMessages,
         /* omitsCancelledTimers= */ true,
-        consumerGroup);
+        consumerGroup,
+        recordSizes);
   }
 
   public FindMessagesRequest withFilter(MessageFilter newFilter) {
@@ -109,7 +119,8 @@ public record FindMessagesRequest(
         maxBodyBytes,
         includesLateMessages,
         omitsCancelledTimers,
-        consumerGroup);
+        consumerGroup,
+        recordSizes);
   }
 
   public FindMessagesRequest withConsumerGroup(String newGroup) {
@@ -122,7 +133,28 @@ public record FindMessagesRequest(
         maxBodyBytes,
         includesLateMessages,
         omitsCancelledTimers,
-        newGroup);
+        newGroup,
+        recordSizes);
+  }
+
+  public FindMessagesRequest withRecordSizes(List<Integer> newSizes) {
+    return new FindMessagesRequest(
+        source,
+        queueId,
+        filter,
+        cursor,
+        maxCount,
+        maxBodyBytes,
+        includesLateMessages,
+        omitsCancelledTimers,
+        consumerGroup,
+        newSizes);
+  }
+
+  /** Checks the fields that a reference has, so that no other record must be read. */
+  public boolean matchesReference(long position, int shortKeyHash, int size) {
+    return filter.matchesReference(position, shortKeyHash)
+        && (recordSizes.isEmpty() || recordSizes.contains(size));
   }
 
   public static FindMessagesRequest decode(ByteBuf buffer) {
@@ -135,7 +167,10 @@ public record FindMessagesRequest(
         Wire.readVarInt(buffer),
         buffer.isReadable() && buffer.readBoolean(),
         buffer.isReadable() && buffer.readBoolean(),
-        buffer.isReadable() ? Wire.readString(buffer) : "");
+        buffer.isReadable() ? Wire.readString(buffer) : "",
+        buffer.isReadable()
+            ? Wire.readList(buffer, MAX_RECORD_SIZES, Wire::readVarInt)
+            : List.of());
   }
 
   @Override
@@ -148,5 +183,6 @@ public record FindMessagesRequest(
     Wire.writeVarInt(target, maxBodyBytes);
     target.writeBoolean(includesLateMessages).writeBoolean(omitsCancelledTimers);
     Wire.writeString(target, consumerGroup);
+    Wire.writeList(target, recordSizes, Wire::writeVarInt);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.TransactionState;
+import io.pomelo.client.inspection.ClusterMessageAdmin;
 import io.pomelo.client.producer.BatchingTransactionProducer;
 import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.producer.StoredMessage;
@@ -22,6 +23,7 @@ import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageAccessor;
@@ -57,6 +59,26 @@ class RepeatedSendTest extends Scenario {
     producer.recallMessage(topic, response.getExtFields().get("recallHandle"));
 
     assertThat(listScheduledTimers()).isEmpty();
+  }
+
+  @Test
+  void recallReadsNoTimerOfAnotherSize() throws Exception {
+    assertThat(listRecallCandidates("", "", "longer body")).as("records that are read").hasSize(1);
+  }
+
+  @Test
+  void recallReadsNoTimerOfAnotherOrderKey() throws Exception {
+    assertThat(listRecallCandidates("order-1", "order-2", "other"))
+        .as("records that are read")
+        .hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "remoting-recall-times-out-beside-burst",
+      message = "records that are read")
+  void recallWithoutAnOrderKeyReadsNoOtherTimerOfItsSize() throws Exception {
+    assertThat(listRecallCandidates("", "", "other")).as("records that are read").hasSize(1);
   }
 
   @Test
@@ -363,6 +385,27 @@ class RepeatedSendTest extends Scenario {
     producer.recallMessage(topic, response.getExtFields().get("recallHandle"));
 
     assertThat(listScheduledTimers()).as("timers of the second send").hasSize(1);
+  }
+
+  /** Returns what the recall of a retry reads, if another timer has the same due time. */
+  private List<MessageDetails> listRecallCandidates(
+      String orderKey, String otherOrderKey, String otherBody) throws Exception {
+    awaitRetryRecognition(createTopic(1), 10);
+    long dueTimeMs = System.currentTimeMillis() + 600_000;
+    Message other = createMessage(otherBody, SHARDING_KEY, otherOrderKey);
+    Message timer = createMessage("timer", SHARDING_KEY, orderKey);
+    for (Message message : List.of(other, timer)) {
+      message.setKeys("lookup-key");
+      message.setDeliverTimeMs(dueTimeMs);
+    }
+    sendAttempt(FIRST_GROUP_NODE, createAttempt(other, beginCall(other)));
+    RemotingCommand response =
+        sendAttempt(SECOND_GROUP_NODE, createAttempt(timer, beginCall(timer) + 10));
+    var messages = (ClusterMessageAdmin) openNativeClient().newAdminClient().getMessages();
+    return Objects.requireNonNull(
+            RecallHandle.parse(response.getExtFields().get("recallHandle")).copies())
+        .findCandidates(messages, topic, _ -> true)
+        .readPage(10);
   }
 
   private String findKeyOfFirstGroup() {

@@ -2,19 +2,19 @@ package io.pomelo.rocketmq.producer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.pomelo.client.MessageAdmin;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.MessageSearch;
+import io.pomelo.client.inspection.ClusterMessageAdmin;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.rocketmq.message.DueTimes;
 import io.pomelo.rocketmq.message.MessageProperties;
 import io.pomelo.rocketmq.message.RocketMqMessage;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +26,19 @@ import org.jspecify.annotations.Nullable;
  * @param fromMs the earliest due time
  * @param toMs the exclusive end of the due times
  * @param bornAtMs the born time of the acknowledged attempt
+ * @param recordSizes the two sizes that a copy can have. No index has the unique key
  */
 public record TimerCopies(
-    long fromMs, long toMs, long bornAtMs, UUID fingerprint, String orderKey) {
+    long fromMs,
+    long toMs,
+    long bornAtMs,
+    UUID fingerprint,
+    String orderKey,
+    List<Integer> recordSizes) {
   private static final Pattern TEXT =
       Pattern.compile(
-          "(\\d{1,18}):(\\d{1,5}):(\\d{1,18}):(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){4}\\p{XDigit}{8}):((?:\\p{XDigit}{2})*+)");
-  private static final int PAGE_SIZE = 256;
+          "(\\d{1,18}):(\\d{1,5}):(\\d{1,18}):(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){4}\\p{XDigit}{8}):((?:\\p{XDigit}{2})*+)"
+              + ":(\\d{1,9}):(\\d{1,9})");
 
   /** Bounds the bodies that one recall reads. A call has three attempts by default. */
   private static final int MAX_COPIES = 8;
@@ -47,7 +53,8 @@ public record TimerCopies(
         dueTimeMs + (isAbsolute ? 1 : SendScheduler.ATTEMPT_TIMEOUT_MS),
         message.getEnvelope().bornAtMs(),
         Fingerprints.hashMessage(topic, message),
-        message.getProperty(MessageProperties.SHARDING_KEY));
+        message.getProperty(MessageProperties.SHARDING_KEY),
+        message.computeRecordSizes(topic));
   }
 
   static @Nullable TimerCopies tryParse(String text) {
@@ -61,7 +68,8 @@ public record TimerCopies(
         fromMs + Long.parseLong(fields.group(2)),
         Long.parseLong(fields.group(3)),
         UUID.fromString(fields.group(4)),
-        new String(HexFormat.of().parseHex(fields.group(5)), UTF_8));
+        new String(HexFormat.of().parseHex(fields.group(5)), UTF_8),
+        List.of(Integer.parseInt(fields.group(6)), Integer.parseInt(fields.group(7))));
   }
 
   String formatText() {
@@ -73,38 +81,38 @@ public record TimerCopies(
         + ":"
         + fingerprint
         + ":"
-        + HexFormat.of().formatHex(orderKey.getBytes(UTF_8));
+        + HexFormat.of().formatHex(orderKey.getBytes(UTF_8))
+        + ":"
+        + recordSizes.getFirst()
+        + ":"
+        + recordSizes.getLast();
   }
 
   /** Returns the native handles of the copies, also of those that have fired. */
   CompletableFuture<List<String>> findTimerHandles(
-      MessageAdmin messages, String topic, String uniqueKey) {
-    MessageSearch search =
-        messages.findMessages(new MessageQuery(topic, orderKey, fromMs, toMs, 0));
-    return collectMessageIds(search, uniqueKey, new ArrayList<>())
+      ClusterMessageAdmin messages, String topic, String uniqueKey) {
+    return findCandidates(
+            messages,
+            topic,
+            timer ->
+                uniqueKey.equals(timer.properties().get(MessageProperties.UNIQUE_KEY))
+                    && convertTimer(timer).getEnvelope().bornAtMs() < bornAtMs)
+        .readPageAsync(MAX_COPIES)
         .thenCompose(
-            ids ->
+            timers ->
                 LeaderRequests.flatMapEach(
-                    ids, id -> messages.getMessageAsync(id).thenApply(this::listHandleIfCopy)));
+                    timers,
+                    timer ->
+                        messages
+                            .getMessageAsync(timer.messageId())
+                            .thenApply(this::listHandleIfCopy)));
   }
 
-  private CompletableFuture<List<String>> collectMessageIds(
-      MessageSearch search, String uniqueKey, List<String> ids) {
-    return search
-        .readPageAsync(PAGE_SIZE)
-        .thenCompose(
-            page -> {
-              page.stream()
-                  .filter(
-                      timer ->
-                          uniqueKey.equals(timer.properties().get(MessageProperties.UNIQUE_KEY))
-                              && convertTimer(timer).getEnvelope().bornAtMs() < bornAtMs)
-                  .limit(MAX_COPIES - ids.size())
-                  .forEach(timer -> ids.add(timer.messageId()));
-              return page.size() < PAGE_SIZE
-                  ? CompletableFuture.completedFuture(ids)
-                  : collectMessageIds(search, uniqueKey, ids);
-            });
+  /** Reads each record that the indexes cannot exclude, and tests it with {@code condition}. */
+  public MessageSearch findCandidates(
+      ClusterMessageAdmin messages, String topic, Predicate<MessageDetails> condition) {
+    return messages.findMessagesBySize(
+        new MessageQuery(topic, orderKey, fromMs, toMs, 0), recordSizes, condition);
   }
 
   private List<String> listHandleIfCopy(MessageDetails timer) {

@@ -13,7 +13,7 @@ public record TimerQuery(long fromMs, long fromPosition, long toMs, Filter filte
   /** Tests a timer's reference. */
   @FunctionalInterface
   public interface Filter {
-    boolean matchesTimer(int queueId, long position, int keyHash);
+    boolean matchesTimer(int queueId, long position, int keyHash, int size);
   }
 
   /** A timer that firing has not reached. */

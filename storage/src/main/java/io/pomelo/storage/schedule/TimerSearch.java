@@ -104,7 +104,10 @@ final class TimerSearch {
           && query
               .filter()
               .matchesTimer(
-                  ScheduleEvents.getTargetQueueId(attribute), position, events.getKeyHash(i))) {
+                  ScheduleEvents.getTargetQueueId(attribute),
+                  position,
+                  events.getKeyHash(i),
+                  events.getSize(i))) {
         addMatch(new Match(dueMs, position, events.getSize(i), false), events.getFirstOffset() + i);
       }
     }
