@@ -5,5 +5,5 @@
 - **Fix:** Storing that retry rolls back the first transaction, which its client has abandoned. Only gRPC clients generate an id for each call, so this excludes Remoting.
 - **Rejected:** Sharing the transaction at any age would let a check that is already under way roll back a committed order.
 - **Test:** `SendAttemptTest#lateRetryRollsBackItsFirstTransactionOnlyIfNoOtherCallCanHaveItsId`.
-- **Cost:** One byte of log for each attempt.
+- **Cost:** A third value of one byte in command 232.
 - **Remaining, by reading:** A retry without a key that reaches another group, clients that repeat the born time, and [Node.js](bug-grpc-distinct-sends-deduplicated.md).

@@ -7,5 +7,5 @@
 - **Rejected:** Fencing with the query itself would fail overlapping calls that one node knows as pending. Comparing store times depends on the nodes' clocks.
 - **Tests:** `RepeatedSendTest#timerThatALaterHandleRecallsIsNotAcknowledged` in `rocketmq-tests`, and `AcknowledgedTimersTest`.
 - **Elsewhere:** Half messages that share a transaction use the same query, and are fenced too.
-- **Cost:** One more round trip for a retry. The overtaken call fails although it is stored, and a synchronous client repeats it.
+- **Cost:** One more round trip for a retry. The overtaken call fails, and a synchronous client repeats it.
 - **Remaining, by reading:** A node still acknowledges if its report gets no majority within 0.2 s, and a fence ends with its node's restart or after 32,768 others.

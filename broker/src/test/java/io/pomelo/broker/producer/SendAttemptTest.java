@@ -85,6 +85,15 @@ class SendAttemptTest {
   }
 
   @Test
+  void attemptOfAnEarlierBuildDecodes() {
+    ByteBuf trailer =
+        Unpooled.buffer().writeByte(1).writeBoolean(false).writeLong(7).writeBoolean(false);
+    trailer.writeInt(trailer.readableBytes() + Integer.BYTES);
+
+    assertThat(SendAttempt.readTrailer(trailer)).containsExactly(new SendAttempt(null, 7, null));
+  }
+
+  @Test
   void retryNeverJoinsATransactionThatACheckCanRollBack() {
     long rolledBackId = prepareAttempt(10);
     fixture.newProducer("shop").rollback(rolledBackId);

@@ -23,6 +23,10 @@ public record SendAttempt(
     implements Encodable {
   public static final SendAttempt ANONYMOUS = new SendAttempt(null, 0, null);
 
+  private static final int NO_ID = 0;
+  private static final int ASSIGNABLE_ID = 1;
+  private static final int GENERATED_ID = 2;
+
   /**
    * A retry after more than the clients' default timeout opens a transaction of its own, because a
    * check of the first one can be under way.
@@ -96,16 +100,20 @@ public record SendAttempt(
   }
 
   private static SendAttempt decode(ByteBuf source) {
+    int idKind = source.readUnsignedByte();
+    if (idKind > GENERATED_ID) {
+      throw Wire.newMalformedException("call id kind " + idKind + " is unknown");
+    }
     return new SendAttempt(
-        source.readBoolean() ? new UUID(source.readLong(), source.readLong()) : null,
+        idKind != NO_ID ? new UUID(source.readLong(), source.readLong()) : null,
         source.readLong(),
         source.readBoolean() ? Timing.decode(source) : null,
-        source.readBoolean());
+        idKind == GENERATED_ID);
   }
 
   @Override
   public void encode(ByteBuf target) {
-    target.writeBoolean(callId != null);
+    target.writeByte(callId == null ? NO_ID : hasGeneratedId ? GENERATED_ID : ASSIGNABLE_ID);
     if (callId != null) {
       target.writeLong(callId.getMostSignificantBits()).writeLong(callId.getLeastSignificantBits());
     }
@@ -113,6 +121,5 @@ public record SendAttempt(
     if (timing != null) {
       timing.encode(target);
     }
-    target.writeBoolean(hasGeneratedId);
   }
 }

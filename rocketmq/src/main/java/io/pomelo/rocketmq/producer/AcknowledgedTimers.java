@@ -15,10 +15,15 @@ import java.util.SequencedMap;
 public final class AcknowledgedTimers {
   static final int MAX_KEYS = 1 << 15;
 
+  /** Ends before the ages of a key repeat, after 15 minutes. */
+  private static final long FENCE_DURATION_MS = 600_000;
+
+  private record Fence(Attempt attempt, long endMs) {}
+
   /** The oldest report is the first. */
   private final SequencedMap<Long, Long> reportTimesByKeyHash = new LinkedHashMap<>();
 
-  private final SequencedMap<Long, Attempt> fencesByKeyHash = new LinkedHashMap<>();
+  private final SequencedMap<Long, Fence> fencesByKeyHash = new LinkedHashMap<>();
 
   /**
    * The report of a key that was generated until then may have been evicted or lost in a restart.
@@ -42,14 +47,14 @@ public final class AcknowledgedTimers {
           || nowMs - attempt.ageMs() <= incompleteThroughMs) {
         hasConflict = true;
       } else if (query.kind() == Kind.FENCE) {
-        hasConflict |= !tryRecordFence(attempt);
+        hasConflict |= !tryRecordFence(attempt, nowMs);
       }
     }
     return hasConflict;
   }
 
   private boolean tryRecordReport(Attempt attempt, long nowMs) {
-    if (isFenced(attempt)) {
+    if (isFenced(attempt, nowMs)) {
       return false;
     }
     reportTimesByKeyHash.putLast(attempt.uniqueKeyHash(), nowMs);
@@ -60,19 +65,22 @@ public final class AcknowledgedTimers {
     return true;
   }
 
-  private boolean tryRecordFence(Attempt attempt) {
-    if (isFenced(attempt)) {
+  private boolean tryRecordFence(Attempt attempt, long nowMs) {
+    if (isFenced(attempt, nowMs)) {
       return false;
     }
-    fencesByKeyHash.putLast(attempt.uniqueKeyHash(), attempt);
+    fencesByKeyHash.putLast(attempt.uniqueKeyHash(), new Fence(attempt, nowMs + FENCE_DURATION_MS));
     if (fencesByKeyHash.size() > MAX_KEYS) {
       fencesByKeyHash.pollFirstEntry();
     }
     return true;
   }
 
-  private boolean isFenced(Attempt attempt) {
-    Attempt fence = fencesByKeyHash.get(attempt.uniqueKeyHash());
-    return fence != null && !fence.equals(attempt) && attempt.ageMs() <= fence.ageMs();
+  private boolean isFenced(Attempt attempt, long nowMs) {
+    Fence fence = fencesByKeyHash.get(attempt.uniqueKeyHash());
+    return fence != null
+        && nowMs < fence.endMs()
+        && !fence.attempt().equals(attempt)
+        && attempt.ageMs() <= fence.attempt().ageMs();
   }
 }

@@ -13,7 +13,6 @@ import io.pomelo.protocol.node.TimerSendQuery;
 import io.pomelo.protocol.node.TimerSendQuery.Attempt;
 import io.pomelo.protocol.node.TimerSendQuery.Kind;
 import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.message.MessageProperties;
 import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
@@ -69,12 +68,13 @@ final class RecentTimers {
    * @param outcome the id of the broker group that has stored the timer
    */
   CompletableFuture<Long> recordSend(
-      RemotingConnection connection, RocketMqMessage message, CompletableFuture<Integer> outcome) {
+      RemotingConnection connection, SendRequest send, CompletableFuture<Integer> outcome) {
+    RocketMqMessage message = send.messages().getFirst();
     UniqueKey key = UniqueKey.tryParse(message);
     if (key == null) {
       return CompletableFuture.completedFuture(0L);
     }
-    Attempt query = createQuery(message, key);
+    Attempt query = createQuery(send, key);
     CompletableFuture<Boolean> startsCall =
         !key.mayBeRepeated() || key.ageMs() > UniqueKey.MAX_CALL_DURATION_MS
             ? CompletableFuture.completedFuture(true)
@@ -92,10 +92,11 @@ final class RecentTimers {
    */
   CompletableFuture<StoredMessage> recordHalfMessage(
       RemotingConnection connection,
-      RocketMqMessage message,
+      SendRequest send,
       CompletableFuture<StoredMessage> outcome,
       Supplier<CompletableFuture<StoredMessage>> storeSeparately) {
-    Attempt query = createQuery(message, Objects.requireNonNull(UniqueKey.tryParse(message)));
+    Attempt query =
+        createQuery(send, Objects.requireNonNull(UniqueKey.tryParse(send.messages().getFirst())));
     CompletableFuture<StoredMessage> result =
         outcome
             .thenCompose(
@@ -108,9 +109,10 @@ final class RecentTimers {
         .thenCompose(_ -> result);
   }
 
-  private Attempt createQuery(RocketMqMessage message, UniqueKey key) {
+  /** Forwarded and reused messages share a key, but only equal ones can be taken for copies. */
+  private Attempt createQuery(SendRequest send, UniqueKey key) {
     return new Attempt(
-        Fingerprints.hashFields(message.getProperty(MessageProperties.UNIQUE_KEY)),
+        Fingerprints.hashMessage(send.topic(), send.messages().getFirst()).getMostSignificantBits(),
         key.ageMs(),
         gateway.getRuntime().getRandom().nextLong());
   }
@@ -173,7 +175,7 @@ final class RecentTimers {
               if (isFenced) {
                 throw new RemotingException(
                     ResponseCode.SYSTEM_ERROR,
-                    "the message is stored, but a later send with its UNIQ_KEY counts as its retry, and can recall or roll back both");
+                    "a later send with this UNIQ_KEY and content counts as a retry, and could recall or roll back this one");
               }
             });
   }

@@ -156,10 +156,20 @@ public final class SendService {
             ? CompletableFuture.completedFuture(0L)
             : recentTimers.recordSend(
                 request.getConnection(),
-                first,
+                send,
                 results.thenApply(stored -> ((StoredMessage) stored.getFirst()).id().groupId()));
     return results.thenCompose(
-        stored -> retryAgeMs.thenCompose(ageMs -> createResponse(send, stored, ageMs)));
+        stored ->
+            retryAgeMs
+                .exceptionallyCompose(failure -> withdrawTimer(stored.getFirst(), failure))
+                .thenCompose(ageMs -> createResponse(send, stored, ageMs)));
+  }
+
+  /** The client repeats a fenced attempt, and its handle will not name this timer. */
+  private <T> CompletableFuture<T> withdrawTimer(SendResult fenced, Throwable failure) {
+    return LeaderRequests.mapEach(
+            fenced.getTimerHandle().stream().toList(), producer::cancelTimerAsync)
+        .thenCompose(_ -> CompletableFuture.failedFuture(failure));
   }
 
   /** An abandoned attempt gets no transaction of its own, since a check would commit that too. */
@@ -172,7 +182,7 @@ public final class SendService {
     SendAttempt attempt = SendAttempts.describeAttempt(request, send);
     return recentTimers.recordHalfMessage(
         request.getConnection(),
-        send.messages().getFirst(),
+        send,
         store.apply(attempt),
         () ->
             verifier

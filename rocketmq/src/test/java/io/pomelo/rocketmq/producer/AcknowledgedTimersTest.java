@@ -41,6 +41,16 @@ class AcknowledgedTimersTest {
   }
 
   @Test
+  void fenceEndsBeforeTheAgesOfItsKeyRepeat() {
+    assertThat(hasConflict(Kind.FENCE, 20)).isFalse();
+
+    assertThat(
+            timers.handleQuery(
+                new TimerSendQuery(Kind.REPORT, List.of(new Attempt(1, 10, 0))), 910_000))
+        .isFalse();
+  }
+
+  @Test
   void reportBetweenAQueryAndItsFencePrevails() {
     assertThat(hasConflict(Kind.QUERY, 20)).isFalse();
     assertThat(hasConflict(Kind.REPORT, 10)).isFalse();

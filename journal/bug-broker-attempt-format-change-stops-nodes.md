@@ -1,0 +1,6 @@
+# A new byte in a logged command stopped nodes with data of an earlier build
+
+- **Found by:** An independent model that tested [the change](bug-grpc-transaction-delivered-twice.md). No release has that command.
+- **Cause:** Each attempt in command 232 gained a field, so the replay of older ones failed.
+- **Fix:** The field is a third value of the attempt's first byte.
+- **Test:** `SendAttemptTest#attemptOfAnEarlierBuildDecodes`.
