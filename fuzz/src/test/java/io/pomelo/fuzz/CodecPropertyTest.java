@@ -30,6 +30,7 @@ class CodecPropertyTest {
           "ChangeProgressRequest",
           "ClockReading",
           "CommitOffsetsRequest",
+          "CommitOffsetsResponse",
           "CountTimersRequest",
           "DescribeHandoverRequest",
           "DescribeHandoverResponse",
@@ -46,11 +47,13 @@ class CodecPropertyTest {
           "NodeStatus",
           "NodeStatusRequest",
           "PacedProduceResponse",
+          "ProgressReplacement",
           "SignedCommit",
           "SubscriptionChanges",
           "SynchronizeGroupRequest",
           "TimedJoinRequest",
           "TopicSubscribers",
+          "TransactionList",
           "WatchMetadataRequest");
 
   @ParameterizedTest

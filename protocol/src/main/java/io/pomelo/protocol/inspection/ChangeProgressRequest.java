@@ -89,14 +89,25 @@ public record ChangeProgressRequest(
   }
 
   public static ChangeProgressRequest decode(ByteBuf source) {
+    SubscriptionId subscription = SubscriptionId.decode(source);
+    boolean createsSubscription = source.readBoolean();
+    Action action = EnumCodec.readConstant(source, Action.class);
+    List<QueueOffset> offsets = Wire.readList(source, MAX_OFFSETS, QueueOffset::decode);
+    long acceptedAtMs = source.isReadable() ? source.readLong() : ALWAYS_ACCEPTED;
+    boolean hasCheckedOffsets = source.isReadable();
+    List<QueueOffset> checkedOffsets =
+        hasCheckedOffsets ? Wire.readList(source, MAX_OFFSETS, QueueOffset::decode) : List.of();
+    // An empty list is written only before a layout version.
+    boolean hasLayoutVersion =
+        source.isReadable() || (hasCheckedOffsets && checkedOffsets.isEmpty());
     return new ChangeProgressRequest(
-        SubscriptionId.decode(source),
-        source.readBoolean(),
-        EnumCodec.readConstant(source, Action.class),
-        Wire.readList(source, MAX_OFFSETS, QueueOffset::decode),
-        source.isReadable() ? source.readLong() : ALWAYS_ACCEPTED,
-        source.isReadable() ? Wire.readList(source, MAX_OFFSETS, QueueOffset::decode) : List.of(),
-        source.isReadable() ? source.readLong() : ANY_LAYOUT);
+        subscription,
+        createsSubscription,
+        action,
+        offsets,
+        acceptedAtMs,
+        checkedOffsets,
+        hasLayoutVersion ? source.readLong() : ANY_LAYOUT);
   }
 
   @Override

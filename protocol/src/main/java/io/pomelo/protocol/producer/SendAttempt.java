@@ -33,6 +33,10 @@ public record SendAttempt(
    */
   public static final long MAX_SHARED_TRANSACTION_AGE_MS = 3500;
 
+  public SendAttempt {
+    hasGeneratedId &= callId != null;
+  }
+
   public SendAttempt(@Nullable UUID callId, long bornAtMs, @Nullable Timing timing) {
     this(callId, bornAtMs, timing, false);
   }
