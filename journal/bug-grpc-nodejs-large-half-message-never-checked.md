@@ -4,5 +4,5 @@
 - **Cause:** A check contains the message, and that client ends its stream at a response above 4 MiB.
 - **Fix:** Its half message is refused if it is within 1 KiB of that limit.
 - **Rejected:** A check without the body could be answered wrongly.
-- **Test:** `RepeatedSendTest#halfMessageIsRefusedIfItsNodeJsProducerCannotReceiveItsCheck` in `grpc-tests`.
+- **Test:** `RepeatedSendTest#halfMessageIsRefusedIfItsNodeJsProducerCannotReceiveItsCheck` in `grpc-tests`. The reproducer expects the acknowledgement, and now ends in a harness error.
 - **Remaining, by reading:** Such a message of a Java producer still breaks the stream of a Node.js producer that gets its check.

@@ -143,6 +143,20 @@ class RepeatedSendTest extends Scenario {
     try (RawClient client = openClient(FIRST_GROUP_NODE)) {
       assertThat(client.invokeRequest(delayedCall).getCode()).isEqualTo(ResponseCode.SYSTEM_ERROR);
     }
+    assertThat(listScheduledTimers()).hasSize(1);
+  }
+
+  @Test
+  void timersWithOneKeyAndDifferentContentAreBothAcknowledged() throws Exception {
+    awaitRetryRecognition(createTopic(1), 10);
+    Message timer = createMessage("reminder", "TIMER_DELAY_SEC", 600);
+    long bornAtMs = beginCall(timer);
+    RemotingCommand delayedCall = createAttempt(timer, bornAtMs);
+    timer.setBody(new byte[1]);
+    sendAttempt(SECOND_GROUP_NODE, createAttempt(timer, bornAtMs + 10));
+    sendAttempt(FIRST_GROUP_NODE, delayedCall);
+
+    assertThat(listScheduledTimers()).hasSize(2);
   }
 
   @Test
