@@ -17,6 +17,7 @@ import io.pomelo.broker.memory.MemoryBudgets;
 import io.pomelo.broker.producer.ProducerService;
 import io.pomelo.broker.producer.SessionTable;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.queue.RelocatedRecords;
 import io.pomelo.broker.retention.BacklogQuotas;
 import io.pomelo.broker.retention.CompactionService;
 import io.pomelo.broker.retention.DiskUsage;
@@ -58,6 +59,7 @@ public final class Broker implements StateMachine, RequestHandler {
   private final RecordIds recordIds;
   private final MemoryLedger memory;
   private final MemoryBudgets budgets;
+  private final RecordReader liveRecordReader;
   private final QueueTable queues;
   private final TimerService timers;
   private final TransactionService transactions;
@@ -101,6 +103,8 @@ public final class Broker implements StateMachine, RequestHandler {
             environment.allocator(),
             compacted.getRecordReader());
     recordIds = new RecordIds(checkpoint, log, proposer, dispatcher, environment);
+    RelocatedRecords relocations = new RelocatedRecords(checkpoint);
+    liveRecordReader = relocations.wrapReader(timerBodies.getRecordReader());
     BrokerContext context =
         new BrokerContext(
             environment.groupId(),
@@ -112,14 +116,14 @@ public final class Broker implements StateMachine, RequestHandler {
             environment.executors(),
             directory,
             log,
-            timerBodies.getRecordReader(),
+            liveRecordReader,
             logRetention,
             memory,
             proposer,
             recordIds,
             dispatcher);
     budgets = new MemoryBudgets(context, checkpoint);
-    queues = new QueueTable(context, checkpoint, environment.initialMetadata());
+    queues = new QueueTable(context, checkpoint, environment.initialMetadata(), relocations);
     timers = new TimerService(context, checkpoint, queues, timerBodies, this::findRollback);
     transactions = new TransactionService(context, checkpoint, queues, timers);
     backlog = new ReplicaBacklog(context, timers::getFiringLagMs);
@@ -143,6 +147,7 @@ public final class Broker implements StateMachine, RequestHandler {
             recordIds,
             budgets,
             queues,
+            relocations,
             queues.getExclusion(),
             queues.getConfirmation(),
             timers,
@@ -181,7 +186,7 @@ public final class Broker implements StateMachine, RequestHandler {
 
   /** Returns a reader of all live records, compacted or not. */
   public RecordReader getRecordReader() {
-    return timerBodies.getRecordReader();
+    return liveRecordReader;
   }
 
   /** Returns what the leader tells the controller about sealed queues. */

@@ -61,12 +61,14 @@ public final class QueueTable implements BrokerComponent {
   private final Dispatcher dispatcher;
   private final QueueIndexStore indexStore;
   private final VisibilityTimeline timeline = new VisibilityTimeline();
+  private final RelocatedRecords relocations;
   private final QueueSeals seals;
   private final GroupExclusion exclusion;
   private final MetadataConfirmation confirmation;
   private final OffsetEpochTable offsetEpochs;
   private final List<QueueListener> listeners = new ArrayList<>();
   private final List<Consumer<TopicMetadata>> deletionListeners = new ArrayList<>();
+  private final List<Runnable> updateListeners = new ArrayList<>();
   private final Int2ObjectHashMap<TopicMetadata> topicsById = new Int2ObjectHashMap<>();
   private ClusterMetadata metadata = ClusterMetadata.EMPTY;
 
@@ -85,8 +87,13 @@ public final class QueueTable implements BrokerComponent {
   private long capturedMetadataVersion;
   private long lowestRecordPosition = Long.MAX_VALUE;
 
-  public QueueTable(BrokerContext context, Checkpoint checkpoint, ClusterMetadata initialMetadata)
+  public QueueTable(
+      BrokerContext context,
+      Checkpoint checkpoint,
+      ClusterMetadata initialMetadata,
+      RelocatedRecords relocations)
       throws IOException {
+    this.relocations = relocations;
     this.context = context;
     dispatcher = context.dispatcher();
     indexStore =
@@ -144,6 +151,7 @@ public final class QueueTable implements BrokerComponent {
     installMetadata(
         metadata.applyUpdate(update),
         context.log().getFormatVersion() < FormatVersion.V2 ? 0 : command.position());
+    updateListeners.forEach(Runnable::run);
     if (update.version() == metadata.getVersion()) {
       exclusion.applyExclusion(false);
       if (update.baseVersion() == update.version()
@@ -175,6 +183,11 @@ public final class QueueTable implements BrokerComponent {
 
   public void addListener(QueueListener listener) {
     listeners.add(listener);
+  }
+
+  /** Adds a listener that runs during the apply of each metadata update, after its installation. */
+  public void addUpdateListener(Runnable listener) {
+    updateListeners.add(listener);
   }
 
   /** Adds a listener for topic deletions only, which costs nothing per message. */
@@ -220,6 +233,10 @@ public final class QueueTable implements BrokerComponent {
 
   public MetadataConfirmation getConfirmation() {
     return confirmation;
+  }
+
+  public RelocatedRecords getRelocations() {
+    return relocations;
   }
 
   public QueueSeals getSeals() {
@@ -284,7 +301,9 @@ public final class QueueTable implements BrokerComponent {
    * a later queue has that id.
    */
   public @Nullable TopicMetadata findTopic(int queueId, long position) {
-    return position < getElement(openedPositions, queueId, 0) ? null : findTopic(queueId);
+    return relocations.getQueuePosition(position) < getElement(openedPositions, queueId, 0)
+        ? null
+        : findTopic(queueId);
   }
 
   public @Nullable TopicMetadata findTopicById(int topicId) {

@@ -111,6 +111,10 @@ final class HeldMessages {
     return rows.getInt(message, QUEUE_ID);
   }
 
+  void setQueueId(int message, int queueId) {
+    rows.set(message, QUEUE_ID, queueId);
+  }
+
   int getTagHash(int message) {
     return rows.getInt(message, TAG_HASH);
   }

@@ -89,6 +89,9 @@ public final class TransactionService implements BrokerComponent {
     memory = new TransactionMemory(context.memory(), queues, messages, transactions);
     queues.addDeletionListener(topic -> memory.removeTopic(topic.topicId()));
 
+    queues.addUpdateListener(
+        new HalfMessageRelocator(context, queues, transactions, messages)::relocateMessages);
+
     Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerRequestHandler(
         FrameType.DECIDE_TRANSACTIONS, DecideTransactionsRequest::decode, this::handleDecisions);

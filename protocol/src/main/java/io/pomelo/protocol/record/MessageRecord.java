@@ -80,7 +80,17 @@ public final class MessageRecord {
 
   /** Sets {@link #DENIED_QUEUE_BIT}, so that the record belongs to no queue and is rejected. */
   public static void markDenied(ByteBuf buffer, int index) {
-    buffer.setInt(index + QUEUE_ID_OFFSET, getQueueId(buffer, index) | DENIED_QUEUE_BIT);
+    setQueueId(buffer, index, getQueueId(buffer, index) | DENIED_QUEUE_BIT);
+  }
+
+  /** Like {@link #setQueueId}, but needs only the header, and leaves the checksum invalid. */
+  public static void setHeaderQueueId(ByteBuf buffer, int index, int queueId) {
+    buffer.setInt(index + QUEUE_ID_OFFSET, queueId);
+  }
+
+  /** Replaces the queue id of an intact record, and updates its checksum. */
+  public static void setQueueId(ByteBuf buffer, int index, int queueId) {
+    setHeaderQueueId(buffer, index, queueId);
     buffer.setInt(index + CHECKSUM_OFFSET, computeChecksum(buffer, index));
   }
 

@@ -73,14 +73,27 @@ class SplitTransactionScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-commit-order-waits-after-split", message = "before the commit")
   void nothingWaitsInATopicWithCommitOrder() {
+    assertCommitOrderAcrossSeal(/* isMove= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-commit-order-waits-after-split", message = "before the commit")
+  void nothingWaitsAcrossAMoveInATopicWithCommitOrder() {
+    assertCommitOrderAcrossSeal(/* isMove= */ true);
+  }
+
+  private void assertCommitOrderAcrossSeal(boolean isMove) {
     scenario.awaitResult(
         split.admin.alterTopicAsync(
             NAME, TopicSettings.NONE.withTransactionOrder(TransactionOrder.COMMIT)));
     split.startConsumer(ConsumerBuilder::ordered);
     Transaction transaction = split.prepareTransaction("3");
-    split.raiseQueueCount(2);
+    if (isMove) {
+      split.sealQueue(isMove);
+    } else {
+      split.raiseQueueCount(2);
+    }
     split.sendBodies("1", "2");
 
     assertThat(split.collectBodies()).as("before the commit").containsExactly("1", "2");

@@ -127,7 +127,10 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   }
 
   private boolean addRecord(long offset, long position, int size, StreamOutput target) {
-    CachedRange range = locator.findRecord(position, size);
+    CachedRange range =
+        queueTable.getRelocations().containsRecord(position)
+            ? null
+            : locator.findRecord(position, size);
     if (range == null) {
       return false;
     }
