@@ -14,7 +14,7 @@ Each has a test that is expected to fail, unless its row says otherwise.
 | [retried-stock-send-stored-twice](bug-retried-stock-send-stored-twice.md) | Partly fixed |
 | [grpc-stale-fifo-copies](bug-grpc-stale-fifo-copies.md) | Partly fixed |
 | [remoting-growth-reorders-selectors-and-broadcasts](bug-remoting-growth-reorders-selectors-and-broadcasts.md) | Fixed for orderly broadcast consumers; selectors have no fix |
-| [growth-commit-order-waits-after-split](bug-growth-commit-order-waits-after-split.md) | Open without an attempt |
+| [growth-commit-order-waits-after-split](bug-growth-commit-order-waits-after-split.md) | Fixed for splits; open after a failed attempt for moves |
 | [growth-timer-overlaps-key-across-seal](bug-growth-timer-overlaps-key-across-seal.md) | Partly fixed, and a further attempt failed |
 | [core-redelivery-overlaps-key-in-drop-topic](bug-core-redelivery-overlaps-key-in-drop-topic.md) | Partly fixed, and a further attempt failed |
 | [broker-slow-clock-expires-new-data](bug-broker-slow-clock-expires-new-data.md) | Partly fixed |
@@ -121,7 +121,7 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 - On 41f3c417, 140 of the 147 reproducers passed. Five showed their bug, of which grpc-idle-client-pins-queues and security-message-quota-overdraft-blocks-sends have passed since. Two end in a harness error,
   because they reject a fix. `LostWriteTest` replaces that of storage-stale-block-served-as-another-message. That of storage-snapshot-fills-disk-and-never-ends exceeds the new limit on timers, and passes with a
   `--backlog-quota` for their topic; no second reader has checked that. The scripts of the 73 bugs that were found next are lost, and only their tests remain.
-- 500 new simulator seeds, and 300 with growth, passed on 41f3c417. There is no run of 10,000, and no data fixture of format version 3.
+- Simulator seeds 3,000,000 to 3,003,799 passed, 1,800 of them with growth, on several commits up to 3c93cd9a. There is no run of 10,000, and no data fixture of format version 3.
 - No independent attempt was made to break the fixes of snapshot manifests, of given-up groups, of revocations, of starts on full volumes, of Remoting's send window, or those that answered such attempts.
 - Many tests of Remoting offsets and of memory limits, three of send quotas, and that of a lowered disk budget were not run without their fixes.
 - Rolling upgrades from 0.1.0 and 0.2.0 had no violation and no failed send on ad5cc537, but only at 2,000 messages/s on one group.
