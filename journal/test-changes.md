@@ -253,3 +253,35 @@ The changes to `BrokerGroup`, `SimulatedGroup`, `CheckedMachine`, both `Scenario
 Every other class that has lost a line since 5a480dc3 is named in an earlier section, except two. `GrpcTarget` is the row "gRPC tests: setup" there, and
 `Simulation` is "Simulator: upgrades"; both verdicts hold. The P4 row above covers `FaultScheduler`, `FaultType` and `Targets`, and the row of
 outdated nodes covers `Machine`.
+
+## Second reading of the changes since 6c7e44d1
+
+A model that wrote none of them compared each test on 9027c7ea with its version on 6c7e44d1. It read them and ran none.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RestoreScenarioTest`: each witness alone | Moves the controller's leadership to node 0 first, so that the rollback undoes no vote for the controller | **Weaker**: a failing fault test now avoids its trigger, and the system is unchanged. Its author saw 5 of 24 seeds fail: four with two controller leaders in one term, and one, not traced, with no leader. The expected failure in `VolumeRollbackTest` has no controller. One with the old steps would restore it |
+| `OffsetSequenceTest`: broadcast consumer across a split | An expected failure passes with a raw client that now reports as an orderly consumer. The later delivery is asserted too | Stricter for that consumer, but **weaker** for one that is concurrent or has no readable report: it still reads the successor early, and no expected failure shows that |
+| `MigrationScenarioTest`: three tests of retries and invisible messages | Those that are due in an hour or more must be pending on the target, instead of delivered at once, [which was the bug](bug-migration-retry-arrives-early.md) | Stricter about due times, but **weaker about delivery**: body, count and topic are read from the stored timer. No consumer receives a migrated invisible message or the refused retry. A case with a short delay would restore each |
+| `CodecPropertyTest` | `CommitOffsetsResponse`, `ProgressReplacement` and `TransactionList` may decode from a prefix | **Weaker for these**, as their optional last fields require |
+| `FileRepairTest`: both copies lost on every replica | Requires a pending confirmation of the metadata, and proposes it | As strict about loss, but **weaker about availability**: the group no longer has to serve without a controller |
+| `SubscriptionRegistryTest` | Confirms the metadata after a new id epoch | The same assertions, but **narrower** for the same reason |
+| `LeaseTest`: new leader waits a full lease | The owner sends heartbeats until the election | **Narrower**: a silent owner [no longer gets a full lease](bug-broker-election-restarts-silent-lease.md). A new test checks its remaining lease to the millisecond |
+| `LeaseTest`: truncated removal | Nothing is applied before the truncation, and the standby is silent too | **Narrower**: the member need not survive if its suspension was committed and only its removal truncated |
+| gRPC `RepeatedSendTest`: attempts through different nodes | Both attempts have one client id, instead of two | **Narrower**, and correct: merging two clients' sends [was a bug](bug-grpc-distinct-sends-deduplicated.md), which a new test forbids |
+| `MajorityLossTest` | Waits until the route names the leader | The same assertions, but **narrower**: no route names a killed follower |
+| `MigrationScenarioTest`: selected queues | The retry has delay level 3 instead of an hour | The same deliveries, but **narrower**: the retry may move as backlog. The new `movesEachKindOfPendingDelay` restores "Moved 3 pending" |
+| `OffsetSequenceTest`: offset of a deleted topic (two tests) | The stale pull must return all five new messages instead of `PULL_OFFSET_MOVED`, and the group's offset is the new base instead of 0 | As strict: nothing is skipped, and the stale commit has no effect |
+| `LeaseTest`: only the first election prolongs a lease | The queue moves 1 s earlier | As strict: both sides of the deadline are tested |
+| `RestoreScenarioTest`: send to a removed queue | A new case at format version 2 may resend after a refusal | As strict: the two earlier cases allow no refusal |
+| `EarlyExpiryTest`: drop topic on small file systems | Sends two budgets with no refusal, instead of stopping at a required one | Stricter: another topic must still be writable afterwards |
+| `RequestSequenceTest`: lock that guards the offset | The other client's commit must fail, instead of succeeding without effect | Stricter: the offset assertion is the same |
+| `NamespaceTest`: second namespace | The broker must refuse the send and name the owner, instead of any `MQClientException` | Stricter about the send. The route query may now succeed |
+| `SplitTopic` | No longer runs for 2 s before it plans a reset | Stricter: this undoes the narrowing in the previous section |
+| `DropPolicyScenarioTest`, `RecoveryFaultTest`, `TruncatedRecordTest`, `SplitTransactionScenarioTest` | Each lost the mark of an expected failure, and gained assertions or cases | Stricter |
+| `FullVolumeStartTest` | A second case refuses every write | Stricter |
+| History checker in `bench` | Timers after a seal have a successor for each key and queue, instead of none | Stricter: a gap in their replay now fails, and other messages are checked as before |
+
+The changes to the existing tests in `SecuredBackupTest`, `SendWindowTest`, `RequestFuzzTest`, `VolumeRollbackTest`, `AbandonedSendTest`, `RestoreTest`,
+`AcknowledgedTimersTest`, `SendSchedulerTest`, `FilterEvaluatorTest`, `PartialRestoreTest` and `AuthorizationTest` are mechanical.
+`RevocationTest` and the restarted broadcast consumer's test in `OffsetSequenceTest` lost only marks of expected failures.
