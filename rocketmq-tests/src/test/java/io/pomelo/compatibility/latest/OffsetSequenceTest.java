@@ -266,6 +266,31 @@ class OffsetSequenceTest extends Scenario {
     awaitAssertion(() -> assertThat(pullBodies(1)).containsExactly("paid"));
   }
 
+  /** A client that still buffers messages ignores the first response's offset. */
+  @ParameterizedTest
+  @ValueSource(strings = {CLUSTERING, BROADCASTING})
+  void pullsBehindASkippedMessageEndEarlyAfterASplit(String messageModel) throws Exception {
+    Duration pullTimeout = Duration.ofSeconds(25);
+    sendHeartbeat(PUSH, messageModel, "paid");
+    sendMessage("skipped", "TAGS\1created");
+    awaitAssertion(
+        () -> assertThat(pullQueue(0).getExtFields()).containsEntry("nextBeginOffset", "1"));
+
+    for (boolean precedesSplit : List.of(true, false)) {
+      long startNanos = System.nanoTime();
+      queueNumber = 0;
+      startLongPoll(1);
+      if (precedesSplit) {
+        splitQueue();
+      }
+
+      assertThat(consumer.readResponse().getExtFields()).containsEntry("nextBeginOffset", "1");
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as("duration of the pull with precedesSplit=%s", precedesSplit)
+          .isLessThan(pullTimeout);
+    }
+  }
+
   @Test
   void litePullOfAReplacedQueueEndsEarly() throws Exception {
     sendMessages(1);
@@ -901,6 +926,11 @@ class OffsetSequenceTest extends Scenario {
   }
 
   private void sendHeartbeat(String consumeType, String messageModel) throws Exception {
+    sendHeartbeat(consumeType, messageModel, "*");
+  }
+
+  private void sendHeartbeat(String consumeType, String messageModel, String expression)
+      throws Exception {
     Map<String, ?> member =
         Map.of(
             "groupName",
@@ -912,7 +942,7 @@ class OffsetSequenceTest extends Scenario {
             "consumeFromWhere",
             "CONSUME_FROM_LAST_OFFSET",
             "subscriptionDataSet",
-            List.of(Map.of("topic", topic, "subString", "*")));
+            List.of(Map.of("topic", topic, "subString", expression)));
     assertSuccess(
         consumer.invokeRequest(
             RequestCode.HEART_BEAT,

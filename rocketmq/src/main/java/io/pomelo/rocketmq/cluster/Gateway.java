@@ -203,6 +203,18 @@ public final class Gateway {
     return getTopic(request.getTopic()).findQueue(request.getLong("queueId"));
   }
 
+  /** Returns whether the cached metadata, which may be newer, lists {@code queue} as sealed. */
+  public boolean isSealed(LocalQueue queue) {
+    String name = queue.topic().name();
+    if (metadataCache.getMetadata().findTopic(name) == null) {
+      return false;
+    }
+    LocalTopic topic = getTopic(name);
+    LocalQueue current =
+        topic.hasNumber(queue.getNumber()) ? topic.findQueue(queue.getNumber()) : null;
+    return current != null && current.metadata().isSealed();
+  }
+
   /** Returns a topic of the cached metadata, or throws TOPIC_NOT_FOUND. */
   public LocalTopic getTopic(String name) {
     ClusterMetadata metadata = metadataCache.getMetadata();

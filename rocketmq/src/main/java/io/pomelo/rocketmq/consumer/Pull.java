@@ -47,7 +47,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   private final int maxCount;
   private final int maxBytes;
   private final long arrivalNanos;
-  private final long deadlineNanos;
+  private long deadlineNanos;
   private long offset;
   private long stopOffset = Long.MAX_VALUE;
   private long newestStoredAtMs;
@@ -217,6 +217,11 @@ final class Pull extends CompletableFuture<RemotingResponse> {
 
   long getDeadlineNanos() {
     return deadlineNanos;
+  }
+
+  /** Ends the wait at most {@code maxWait}, which is positive, after the pull's arrival. */
+  void limitWait(Duration maxWait) {
+    deadlineNanos = arrivalNanos + Math.min(deadlineNanos - arrivalNanos, maxWait.toNanos());
   }
 
   boolean isLongPoll() {

@@ -57,6 +57,7 @@ final class PullService {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration REPLACED_QUEUES_WAIT = Duration.ofSeconds(1);
   private static final Duration PREDECESSOR_WAIT = Duration.ofMillis(500);
+  private static final Duration FILTERED_PREDECESSOR_WAIT = Duration.ofSeconds(1);
 
   /** The share of the cache's size that allows for one more unanswered pull. */
   private static final int CACHE_BYTES_PER_PULL = 128;
@@ -345,9 +346,23 @@ final class PullService {
               Duration.ofNanos(Math.max(0, pull.getDeadlineNanos() - gateway.getMonotonicNanos())),
               () -> servePull(pull));
     } else {
+      if (tail.isSealed() && mayDelayHandover(pull)) {
+        pull.limitWait(FILTERED_PREDECESSOR_WAIT);
+      }
       tail.addWaitingPull(pull);
     }
     return true;
+  }
+
+  /**
+   * A push consumer's offset passes skipped messages only at an empty response that finds its
+   * buffer empty, and a sealed queue's successors wait for that. A broadcast consumer reports no
+   * offset.
+   */
+  private boolean mayDelayHandover(Pull pull) {
+    return pull.isFromPushConsumer()
+        && !pull.getFilter().delivered().equals(TopicFilter.ALL)
+        && Math.max(0, offsets.getTracker().getPosition(pull).reportedOffset) < pull.getOffset();
   }
 
   private CompletableFuture<Void> readInTurn(Pull pull) {
