@@ -161,16 +161,9 @@ final class RemoteCluster implements BrokerReader, AutoCloseable {
         });
   }
 
-  /**
-   * In a topic that was created again or restored, Pomelo's offsets have a base that {@link
-   * #fetchStartOffset} omits.
-   */
+  /** In a topic that was created again or restored, Pomelo's offsets have a base. */
   long fetchStartOffsetWithBase(MessageQueue queue) {
     return retryCall(() -> consumer.pull(queue, "*", 0, 1).getMinOffset());
-  }
-
-  long fetchStartOffset(MessageQueue queue) {
-    return retryCall(() -> consumer.minOffset(queue));
   }
 
   @Override

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * target routes a message with a sharding key by that key, so each copy names its origin.
  */
 final class TopicMirror {
+  /** A new queue of the target begins at a multiple of this offset. */
+  private static final long OFFSET_BASE_STEP = 10_000_000;
+
   private static final String ORIGIN_PROPERTY = "MIGRATED_FROM";
   private static final int MAX_MARKS = 256;
 
@@ -94,7 +97,7 @@ final class TopicMirror {
 
   private boolean hasHadMessages(MessageQueue targetQueue, long endOffset) {
     return endOffset > 0
-        && (target.fetchStartOffset(targetQueue) > 0
+        && (endOffset % OFFSET_BASE_STEP != 0
             || endOffset > target.fetchStartOffsetWithBase(targetQueue));
   }
 

@@ -79,6 +79,29 @@ class RestoreTest extends Scenario {
   }
 
   @Test
+  @SuppressWarnings("deprecation")
+  void readOfTheLastMessagesReturnsAllOfAShorterQueue() throws Exception {
+    List<String> saved = sendBodies("saved", 3);
+    copyCluster();
+    restoreStoppedCluster();
+    cluster.startNodes();
+    List<String> added = sendBodies("new", 1);
+    MessageQueue queue = new MessageQueue(topic, "group-0", 0);
+    DefaultMQPullConsumer consumer = new DefaultMQPullConsumer(group);
+    configureClient(consumer);
+    consumer.setNamesrvAddr(cluster.getConfigs().getFirst().rocketMqAddress().toString());
+    consumer.start();
+    addResource(consumer::shutdown);
+    awaitAssertion(() -> assertThat(consumer.pull(queue, "*", 0, 32).getMsgFoundList()).hasSize(4));
+
+    long offset = Math.max(consumer.minOffset(queue), consumer.maxOffset(queue) - 1000);
+
+    assertThat(getBodies(consumer.pull(queue, "*", offset, 32).getMsgFoundList()))
+        .as("last 1,000 messages")
+        .isEqualTo(Stream.concat(saved.stream(), added.stream()).toList());
+  }
+
+  @Test
   void survivingConsumersSkipNothing() throws Exception {
     DefaultMQPushConsumer member = createPushConsumer(createName("members"));
     DefaultMQPushConsumer broadcast = createBroadcastConsumer();

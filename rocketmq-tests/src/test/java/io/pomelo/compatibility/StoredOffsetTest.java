@@ -6,12 +6,14 @@ import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.TopicSettings;
+import io.pomelo.protocol.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.rocketmq.client.consumer.DefaultLitePullConsumer;
 import org.apache.rocketmq.client.consumer.DefaultMQPullConsumer;
 import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
 import org.apache.rocketmq.client.consumer.PullResult;
+import org.apache.rocketmq.common.MixAll;
 import org.apache.rocketmq.common.consumer.ConsumeFromWhere;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.common.message.MessageQueue;
@@ -88,6 +90,28 @@ class StoredOffsetTest extends Scenario {
           assertThat(received).contains(bodies.getLast());
         });
     assertThat(received).as("messages of the new topic").isEqualTo(bodies);
+  }
+
+  @Test
+  void offsetRangeOfAToolIsTheMessageCount() throws Exception {
+    assertOffsetRangeIsMessageCount(MixAll.TOOLS_CONSUMER_GROUP);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "remoting-offset-range-below-base-omits-messages",
+      message = "maxOffset - minOffset")
+  void offsetRangeOfAPullConsumerIsTheMessageCount() throws Exception {
+    assertOffsetRangeIsMessageCount(group);
+  }
+
+  private void assertOffsetRangeIsMessageCount(String consumerGroup) throws Exception {
+    List<String> bodies = recreateTopic("new", 5);
+    DefaultMQPullConsumer consumer = startPullConsumer(consumerGroup);
+
+    assertThat(consumer.maxOffset(queue) - consumer.minOffset(queue))
+        .as("maxOffset - minOffset")
+        .isEqualTo(bodies.size());
   }
 
   private List<String> recreateTopic(String prefix, int count) throws Exception {

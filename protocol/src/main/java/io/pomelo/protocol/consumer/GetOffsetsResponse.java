@@ -26,6 +26,9 @@ public record GetOffsetsResponse(
     boolean awaitsHandover,
     List<OffsetEpoch> epochs)
     implements Encodable {
+  /** Further below a base, an offset may belong to a lost history that had a restore of its own. */
+  private static final long MAX_GAP_SIZE = 10_000_000;
+
   public static GetOffsetsResponse decode(ByteBuf source) {
     return new GetOffsetsResponse(
         QueueDescription.decode(source),
@@ -44,14 +47,21 @@ public record GetOffsetsResponse(
   /**
    * Returns the first offset that a consumer has not read if it is at {@code clientOffset} of any
    * epoch. The messages beyond an earlier epoch's end were lost, and others have their offsets.
+   *
+   * <p>An offset in the gap just below the next base was computed backward, as in {@code maxOffset
+   * - 1000}, and precedes all messages.
    */
   public long resolveClientOffset(long clientOffset) {
     long endOffset = Long.MAX_VALUE;
+    long nextBase = Long.MAX_VALUE;
     for (int i = epochs.size() - 1; i >= 0; i--) {
       OffsetEpoch epoch = epochs.get(i);
       if (clientOffset >= epoch.base()) {
-        return Math.min(clientOffset - epoch.base(), endOffset);
+        long offset = clientOffset - epoch.base();
+        long gapSize = Math.min(offset - endOffset, MAX_GAP_SIZE);
+        return nextBase - clientOffset < gapSize ? 0 : Math.min(offset, endOffset);
       }
+      nextBase = epoch.base();
       endOffset = epoch.firstOffset();
     }
     return Math.min(clientOffset, endOffset);

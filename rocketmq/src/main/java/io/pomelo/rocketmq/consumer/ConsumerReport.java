@@ -2,6 +2,7 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.MessageQueue;
+import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ClientSession;
 import java.nio.charset.StandardCharsets;
@@ -43,12 +44,7 @@ record ConsumerReport(
   /** Call it while a pull of the consumer is unanswered, whose time reveals the client's clock. */
   static CompletableFuture<ConsumerReport> fetchReport(
       Gateway gateway, ClientSession session, String group, String topic) {
-    return session
-        .getConnection()
-        .sendRequest(
-            GET_CONSUMER_RUNNING_INFO,
-            Map.of(
-                "consumerGroup", group, "clientId", session.getClientId(), "jstackEnable", "false"))
+    return requestReport(session, group)
         .thenApply(
             response ->
                 response.code() == ResponseCode.SERVICE_NOT_AVAILABLE
@@ -59,6 +55,27 @@ record ConsumerReport(
                             .collect(Collectors.joining()),
                         topic,
                         gateway.getWallTimeMs()));
+  }
+
+  /** Asks whether the client runs a consumer of {@code group}, which needs no heartbeat. */
+  static CompletableFuture<Boolean> hasConsumer(ClientSession session, String group) {
+    return requestReport(session, group)
+        .thenApply(response -> response.code() == ResponseCode.SUCCESS);
+  }
+
+  private static CompletableFuture<RemotingResponse> requestReport(
+      ClientSession session, String group) {
+    return session
+        .getConnection()
+        .sendRequest(
+            GET_CONSUMER_RUNNING_INFO,
+            Map.of(
+                "consumerGroup",
+                group,
+                "clientId",
+                session.getClientId(),
+                "jstackEnable",
+                "false"));
   }
 
   /**

@@ -54,6 +54,9 @@ final class OffsetService {
 
   private static final int MAX_SEARCH_BYTES = 256 << 10;
 
+  /** The group with which mqadmin reads messages. */
+  private static final String TOOLS_GROUP = "TOOLS_CONSUMER";
+
   private final Gateway gateway;
   private final SessionRegistry sessions;
   private final MessageReader reader;
@@ -418,15 +421,8 @@ final class OffsetService {
         .orElse(range.endOffset());
   }
 
-  /**
-   * A pull consumer refuses to seek below the result, so its result includes the offsets of all
-   * earlier epochs. Its client marks each request with {@code ReqT} from version 4.9.4.
-   */
   private CompletableFuture<RemotingResponse> handleRangeQuery(RemotingRequest request) {
     ClientSession session = sessions.getSession(request);
-    boolean maySeek =
-        !request.getString("ReqT", "").isEmpty()
-            || !session.getConsumers().stream().allMatch(ConsumerData::isPushConsumer);
     return gateway
         .applyToQueue(
             request,
@@ -434,10 +430,31 @@ final class OffsetService {
               tracker.recordRangeQuery(session, queue);
               return gateway
                   .readOffsets(queue)
-                  .thenApply(offsets -> (maySeek ? 0 : base) + offsets.startOffset());
+                  .thenCombine(
+                      selectMinOffsetBase(request, session, base),
+                      (offsets, selectedBase) -> selectedBase + offsets.startOffset());
             },
             0L)
         .thenApply(OffsetService::createResponse);
+  }
+
+  /**
+   * A lite-pull consumer refuses to seek below the minimum, so its minimum includes the offsets of
+   * all earlier epochs. Any pull consumer marks its requests with {@code ReqT} from version 4.9.4.
+   * Tools never seek, and count messages by the range.
+   */
+  private static CompletableFuture<Long> selectMinOffsetBase(
+      RemotingRequest request, ClientSession session, long base) {
+    boolean hasPullConsumer =
+        !session.getConsumers().stream().allMatch(ConsumerData::isPushConsumer);
+    if (hasPullConsumer) {
+      return CompletableFuture.completedFuture(
+          session.findConsumer(TOOLS_GROUP) == null ? 0 : base);
+    }
+    // A tool's query usually precedes its first heartbeat.
+    return base == 0 || request.getString("ReqT", "").isEmpty()
+        ? CompletableFuture.completedFuture(base)
+        : ConsumerReport.hasConsumer(session, TOOLS_GROUP).thenApply(isTool -> isTool ? base : 0);
   }
 
   private static RemotingResponse createResponse(long offset) {
