@@ -35,6 +35,7 @@ Each has a test that is expected to fail, unless its row says otherwise.
 | [client-slow-call-idles-moving-queue](bug-client-slow-call-idles-moving-queue.md) | Open after failed attempts |
 | [storage-rebuild-exceeds-disk-budget](bug-storage-rebuild-exceeds-disk-budget.md) | Partly fixed |
 | [broker-timers-late-after-cold-restart](bug-broker-timers-late-after-cold-restart.md) | Open without an attempt. **It has no test**: the simulator does not show it |
+| [rollback-repeats-controller-term](bug-rollback-repeats-controller-term.md) | Open without an attempt |
 
 ## Fixed, with a remaining case
 
@@ -124,7 +125,7 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 - Simulator seeds 3,000,000 to 3,003,799 passed, 1,800 of them with growth, on several commits up to 3c93cd9a. There is no run of 10,000, and no data fixture of format version 3.
 - No independent attempt was made to break the fixes of snapshot manifests, of given-up groups, of revocations, of starts on full volumes, of Remoting's send window, or those that answered such attempts.
 - Many tests of Remoting offsets and of memory limits, three of send quotas, and that of a lowered disk budget were not run without their fixes.
-- Rolling upgrades from 0.1.0 and 0.2.0 had no violation and no failed send on ad5cc537, but only at 2,000 messages/s on one group.
+- Rolling upgrades from 0.1.0 and 0.2.0 had no violation and no failed send on 9027c7ea, but only at 4,000 messages/s on one group.
 - `MigrationTest`, which is outside CI, reports late timers on four cores, as it did before the fixes.
 - [test-changes.md](test-changes.md) lists the tests that became weaker.
 - Some Remoting tests [fail on an overloaded machine](bug-remoting-tests-fail-under-load.md). `orderlyConsumerDeadLettersAfterItsLastAttempt` got two dead letters in 2 of 120 such runs, probably by K1.

@@ -11,6 +11,7 @@ import io.pomelo.client.Producer;
 import io.pomelo.client.SendRefusedException;
 import io.pomelo.client.SendResult;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.node.CommitPoint;
@@ -26,6 +27,7 @@ import io.pomelo.simulation.kernel.EventLoop;
 import io.pomelo.simulation.workload.ClientMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,14 +51,7 @@ class RestoreScenarioTest {
     ReplicaGroup group = scenario.cluster.getBrokerGroups().getFirst();
     List<Machine> machines = group.getMachines();
     // Only the broker group has a witness, so the rollback must not undo a vote for the controller.
-    scenario
-        .cluster
-        .getControllerGroup()
-        .findLeader()
-        .flatMap(Machine::findReplicas)
-        .flatMap(replicas -> replicas.findControllerReplica())
-        .orElseThrow()
-        .transferLeadership(0, _ -> {});
+    findControllerLeader(scenario).orElseThrow().transferLeadership(0, _ -> {});
     scenario.runForMs(2000);
 
     Runnable startLagging = Scenario.stopNode(machines.get(2));
@@ -88,6 +83,44 @@ class RestoreScenarioTest {
     startComplete.run();
     scenario.awaitRecovery();
     assertThat(topic.startConsumer().awaitBodies(expected.size())).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "rollback-repeats-controller-term",
+      message = "election safety|term after the rollback")
+  void rolledBackControllerRepeatsNoTerm() {
+    Scenario scenario = createIdleScenario(2);
+    List<Machine> machines = scenario.cluster.getBrokerGroups().getFirst().getMachines();
+    findControllerLeader(scenario).orElseThrow().transferLeadership(2, _ -> {});
+    scenario.runForMs(2000);
+    Runnable startLagging = Scenario.stopNode(machines.get(2));
+    Disk.Image snapshot = machines.get(1).getDisk().createImage();
+    scenario.runForMs(5000);
+    long lostTerm = findControllerLeader(scenario).orElseThrow().getStatus().term();
+    var _ = Scenario.stopNode(machines.get(0));
+    Runnable startRolledBack = Scenario.stopNode(machines.get(1));
+    machines.get(1).getDisk().restoreImage(snapshot, /* isInPlace= */ true);
+    machines.forEach(machine -> machine.getDisk().eraseWitnesses());
+    startRolledBack.run();
+    startLagging.run();
+    scenario.runForMs(10_000);
+
+    assertThat(
+            findControllerLeader(scenario)
+                .map(leader -> leader.getStatus().term())
+                .orElse(Long.MAX_VALUE))
+        .as("term after the rollback")
+        .isGreaterThan(lostTerm);
+  }
+
+  private static Optional<Replica<?>> findControllerLeader(Scenario scenario) {
+    return scenario
+        .cluster
+        .getControllerGroup()
+        .findLeader()
+        .flatMap(Machine::findReplicas)
+        .flatMap(replicas -> replicas.findControllerReplica());
   }
 
   /** A restored controller must also await the surviving group, which has the later versions. */
