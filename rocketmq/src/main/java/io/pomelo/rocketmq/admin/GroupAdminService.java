@@ -299,13 +299,42 @@ public final class GroupAdminService {
         .thenCompose(
             entries ->
                 planSuccessorRewinds(request, entries)
-                    .thenCompose(
-                        rewinds ->
-                            applyReset(group, entries)
-                                .thenCompose(
-                                    response ->
-                                        rewindSuccessors(group, rewinds)
-                                            .thenApply(_ -> response))));
+                    .thenCompose(rewinds -> applyOrRepeatReset(request, entries, rewinds)));
+  }
+
+  /** Plans the reset again if a split or a move has removed one of its queues meanwhile. */
+  private CompletableFuture<RemotingResponse> applyOrRepeatReset(
+      RemotingRequest request,
+      List<Map.Entry<Row, Long>> targets,
+      List<Map.Entry<LocalQueue, Long>> rewinds) {
+    CompletableFuture<RemotingResponse> reset = applyReset(request.getGroup(), targets);
+    return reset
+        .thenApply(_ -> false)
+        .exceptionallyCompose(_ -> hasRemovedQueue(request.getTopic(), targets))
+        .thenCompose(
+            isOutdated ->
+                isOutdated
+                    ? resetOffsets(request)
+                    : reset
+                        .thenCompose(_ -> rewindSuccessors(request.getGroup(), rewinds))
+                        .thenCompose(_ -> reset));
+  }
+
+  private CompletableFuture<Boolean> hasRemovedQueue(
+      String topic, List<Map.Entry<Row, Long>> targets) {
+    return gateway
+        .loadLatestMetadata()
+        .thenApply(
+            metadata ->
+                metadata.getTopic(topic).listQueues().stream()
+                    .map(QueueMetadata::index)
+                    .collect(Collectors.toSet()))
+        .thenApply(
+            indexes ->
+                targets.stream()
+                    .anyMatch(
+                        target -> !indexes.contains(target.getKey().queue().metadata().index())))
+        .exceptionally(_ -> false);
   }
 
   /**
