@@ -36,6 +36,7 @@ Each has a test that is expected to fail, unless its row says otherwise.
 | [storage-rebuild-exceeds-disk-budget](bug-storage-rebuild-exceeds-disk-budget.md) | Partly fixed |
 | [broker-timers-late-after-cold-restart](bug-broker-timers-late-after-cold-restart.md) | Open without an attempt. **It has no test**: the simulator does not show it |
 | [rollback-repeats-controller-term](bug-rollback-repeats-controller-term.md) | Open without an attempt |
+| [remoting-offset-range-below-base-omits-messages](bug-remoting-offset-range-below-base-omits-messages.md) | Partly fixed |
 
 ## Fixed, with a remaining case
 
@@ -74,6 +75,7 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 [remoting-pull-consumer-commit-rewinds-to-zero](bug-remoting-pull-consumer-commit-rewinds-to-zero.md),
 [remoting-recall-cancels-overlapping-timer](bug-remoting-recall-cancels-overlapping-timer.md),
 [remoting-recreated-topic-skipped](bug-remoting-recreated-topic-skipped.md),
+[remoting-reset-names-removed-queue](bug-remoting-reset-names-removed-queue.md),
 [remoting-restarted-client-with-slow-clock-refused](bug-remoting-restarted-client-with-slow-clock-refused.md),
 [remoting-restarted-consumer-cannot-unlock](bug-remoting-restarted-consumer-cannot-unlock.md),
 [restore-added-group-acknowledges-lost-sends](bug-restore-added-group-acknowledges-lost-sends.md),
@@ -113,7 +115,7 @@ The first case passes. The bug's file names a further one, mostly by reading, th
   and a clock that steps back by under 1.5 s may shorten its connection's deadlines.
 - By reading, in the connectors: a tool's `updateConsumeOffset` on a locked queue succeeds without effect, and one topic's waiting gRPC retries may stall another topic.
 - Seen once: a paused lite-pull consumer that sought after a reset received nothing; a snapshot's sender lost its checkpoint, and logged a false `CorruptionException`;
-  a damaged newest manifest failed the next backup; a migration on saturated cores aborted for lack of a route; another reported 209 misorders, probably of its harness;
+  a damaged newest manifest failed the next backup; a migration reported 209 misorders, probably of its harness;
   and injected read errors ended a start in `LogReader.readEntryEndingAt`.
 - Seen in three runs, without a reproducer: after `add-group`, a new orderly broadcast consumer that started at the latest received old messages.
 
@@ -123,7 +125,7 @@ The first case passes. The bug's file names a further one, mostly by reading, th
   because they reject a fix. `LostWriteTest` replaces that of storage-stale-block-served-as-another-message. That of storage-snapshot-fills-disk-and-never-ends exceeds the new limit on timers, and passes with a
   `--backlog-quota` for their topic; no second reader has checked that. The scripts of the 73 bugs that were found next are lost, and only their tests remain.
 - Simulator seeds 3,000,000 to 3,003,799 passed, 1,800 of them with growth, on several commits up to 3c93cd9a. There is no run of 10,000, and no data fixture of format version 3.
-- No independent attempt was made to break the fixes of snapshot manifests, of given-up groups, of revocations, of starts on full volumes, of Remoting's send window, or those that answered such attempts.
+- No independent attempt was made to break the fixes of snapshot manifests, of given-up groups, of revocations, of starts on full volumes, of Remoting's send window, of commit order after a split, or those that answered such attempts.
 - Many tests of Remoting offsets and of memory limits, three of send quotas, and that of a lowered disk budget were not run without their fixes.
 - Rolling upgrades from 0.1.0 and 0.2.0 had no violation and no failed send on 9027c7ea, but only at 4,000 messages/s on one group.
 - `MigrationTest`, which is outside CI, reports late timers on four cores, as it did before the fixes.
@@ -266,6 +268,7 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 [history-remoting-paused-consumer-keeps-queues](bug-history-remoting-paused-consumer-keeps-queues.md),
 [history-three-groups-report-false-outage](bug-history-three-groups-report-false-outage.md),
 [history-waiting-message-expires-after-split](bug-history-waiting-message-expires-after-split.md),
+[migration-aborts-at-first-route-query](bug-migration-aborts-at-first-route-query.md),
 [migration-cannot-verify-certificates](bug-migration-cannot-verify-certificates.md),
 [migration-drops-fifo-group-setting](bug-migration-drops-fifo-group-setting.md),
 [migration-exceeds-backlog-quota](bug-migration-exceeds-backlog-quota.md), [migration-loses-attempt-count](bug-migration-loses-attempt-count.md),
@@ -303,6 +306,7 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 [remoting-drain-skips-producer-without-session](bug-remoting-drain-skips-producer-without-session.md),
 [remoting-fast-clock-ends-check-immunity](bug-remoting-fast-clock-ends-check-immunity.md),
 [remoting-fence-duplicates-forwarded-timers](bug-remoting-fence-duplicates-forwarded-timers.md),
+[remoting-filtered-orderly-consumer-late-after-split](bug-remoting-filtered-orderly-consumer-late-after-split.md),
 [remoting-finished-predecessor-blocks-locks](bug-remoting-finished-predecessor-blocks-locks.md),
 [remoting-follower-commit-undoes-reset](bug-remoting-follower-commit-undoes-reset.md),
 [remoting-forwarded-send-stored-late](bug-remoting-forwarded-send-stored-late.md),

@@ -48,6 +48,7 @@ final class RemoteCluster implements BrokerReader, AutoCloseable {
   private static final int PULL_BATCH_SIZE = 256;
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MAX_ATTEMPTS = 30;
+  private static final int MAX_FIRST_ROUTE_ATTEMPTS = 3;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final DefaultMQPullConsumer consumer;
@@ -95,6 +96,15 @@ final class RemoteCluster implements BrokerReader, AutoCloseable {
     } catch (MQClientException | IllegalStateException e) {
       throw new MigrationException(
           "found no route of topic '" + topic + "' at " + producer.getNamesrvAddr(), e);
+    }
+  }
+
+  /** A first request to a busy node can time out, but a wrong name must still fail soon. */
+  List<MessageQueue> listQueuesWithRetries(String topic) {
+    try {
+      return retryCall(() -> listQueues(topic), MAX_FIRST_ROUTE_ATTEMPTS);
+    } catch (MigrationException e) {
+      throw e.getCause() instanceof MigrationException cause ? cause : e;
     }
   }
 
@@ -340,6 +350,10 @@ final class RemoteCluster implements BrokerReader, AutoCloseable {
   }
 
   private <T> T retryCall(Callable<T> call) {
+    return retryCall(call, MAX_ATTEMPTS);
+  }
+
+  private <T> T retryCall(Callable<T> call, int maxAttempts) {
     for (int attempt = 1; ; attempt++) {
       try {
         return call.call();
@@ -347,7 +361,7 @@ final class RemoteCluster implements BrokerReader, AutoCloseable {
         Thread.currentThread().interrupt();
         throw new MigrationException("interrupted", e);
       } catch (Exception e) {
-        if (attempt == MAX_ATTEMPTS) {
+        if (attempt == maxAttempts) {
           throw new MigrationException(
               "a request to the cluster at "
                   + producer.getNamesrvAddr()

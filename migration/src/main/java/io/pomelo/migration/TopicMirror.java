@@ -66,8 +66,8 @@ final class TopicMirror {
     this.source = source;
     this.target = target;
     this.topic = topic;
-    sourceQueues = source.listQueues(topic);
-    targetQueues = target.listQueues(topic);
+    sourceQueues = source.listQueuesWithRetries(topic);
+    targetQueues = target.listQueuesWithRetries(topic);
     indexes = IntStream.range(0, sourceQueues.size()).boxed().toList();
     List<Long> targetOffsets = fetchTargetEnds();
     if (targetQueues.size() != sourceQueues.size()
