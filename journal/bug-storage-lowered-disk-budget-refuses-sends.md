@@ -14,4 +14,4 @@
 - **Fix:** A start splits segments that are at least eight times too large. Exact accounting was rejected by calculation: two old segments and one topic's quota exceed the budget.
 - **Test:** `SendRefusalTest#smallestBudgetOnTheLargestSegmentsHoldsABacklogAndAcceptsSends`, seen failing before, and `SegmentSplitTest`.
 - **Failed attempt:** The first version copied a segment again after a crash. `SegmentSplitTest` showed that this could replace the good copy with a partly truncated source.
-- **Cost:** That one start copies the whole log. If it is interrupted, `storage verify` and a cold backup cannot read the log until the node has started again.
+- **Cost:** That one start copies the whole log. If it is interrupted, a cold backup cannot read the log until the node has started again.

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * directory that must stay as it is.
  */
 public final class ReadOnlyFileSystem implements FileSystem {
+  private record FileView(Path sourceFile, long startOffset) {}
+
   private final FileSystem source;
+  private final Map<Path, FileView> viewsByFile = new HashMap<>();
   private final @Nullable Map<Path, List<OverlayFileHandle.Write>> writesByFile;
 
   public ReadOnlyFileSystem(FileSystem source) {
@@ -34,6 +38,11 @@ public final class ReadOnlyFileSystem implements FileSystem {
     return new ReadOnlyFileSystem(source, new HashMap<>());
   }
 
+  /** Shows the bytes of {@code sourceFile} from {@code startOffset} on as the new {@code file}. */
+  public void addFileView(Path file, Path sourceFile, long startOffset) {
+    viewsByFile.put(file, new FileView(sourceFile, startOffset));
+  }
+
   @Override
   public FileHandle open(Path file, OpenMode mode) throws IOException {
     if (writesByFile == null || (mode.isReadOnly() && !writesByFile.containsKey(file))) {
@@ -45,13 +54,17 @@ public final class ReadOnlyFileSystem implements FileSystem {
   }
 
   private FileHandle openSource(Path file, OpenMode mode) throws IOException {
+    FileView view = viewsByFile.get(file);
+    if (view != null) {
+      return new ReadOnlyHandle(source.open(view.sourceFile(), OpenMode.READ), view.startOffset());
+    }
     return new ReadOnlyHandle(
-        mode.isReadOnly() || source.exists(file) ? source.open(file, OpenMode.READ) : null);
+        mode.isReadOnly() || source.exists(file) ? source.open(file, OpenMode.READ) : null, 0);
   }
 
   @Override
   public boolean exists(Path path) throws IOException {
-    return source.exists(path);
+    return viewsByFile.containsKey(path) || source.exists(path);
   }
 
   @Override
@@ -62,7 +75,12 @@ public final class ReadOnlyFileSystem implements FileSystem {
   /** A missing directory is empty, because its creation may have been ignored. */
   @Override
   public List<String> listNames(Path directory) throws IOException {
-    return source.exists(directory) ? source.listNames(directory) : List.of();
+    List<String> names = source.exists(directory) ? source.listNames(directory) : List.of();
+    Stream<String> viewNames =
+        viewsByFile.keySet().stream()
+            .filter(file -> directory.equals(file.getParent()))
+            .map(file -> String.valueOf(file.getFileName()));
+    return Stream.concat(names.stream(), viewNames).sorted().toList();
   }
 
   @Override
@@ -93,13 +111,14 @@ public final class ReadOnlyFileSystem implements FileSystem {
   }
 
   /** {@code handle} is null for a file whose creation was ignored. */
-  private record ReadOnlyHandle(@Nullable FileHandle handle) implements FileHandle {
+  private record ReadOnlyHandle(@Nullable FileHandle handle, long startOffset)
+      implements FileHandle {
     @Override
     public void readFully(ByteBuffer target, long offset) throws IOException {
       if (handle == null) {
         throw new EOFException("the file does not exist");
       }
-      handle.readFully(target, offset);
+      handle.readFully(target, startOffset + offset);
     }
 
     @Override
@@ -112,7 +131,7 @@ public final class ReadOnlyFileSystem implements FileSystem {
 
     @Override
     public long getSize() throws IOException {
-      return handle == null ? 0 : handle.getSize();
+      return handle == null ? 0 : handle.getSize() - startOffset;
     }
 
     @Override

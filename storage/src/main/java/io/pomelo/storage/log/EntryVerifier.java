@@ -6,6 +6,7 @@ import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds damaged entries in the segments, and the intact entries around them. Methods block. */
@@ -69,6 +70,50 @@ record EntryVerifier(SegmentFiles files, ByteBufAllocator allocator) {
       }
     }
     return floor;
+  }
+
+  /**
+   * Reads the whole log of {@code manifest}, and returns its points for segments of {@code
+   * segmentSize}. A prefix can be deleted only up to a point, so each segment needs one.
+   */
+  List<LogPoint> rebuildPoints(LogManifest manifest, long segmentSize) throws IOException {
+    PointIndex oldIndex = new PointIndex(manifest);
+    PointIndex index =
+        new PointIndex(new LogManifest(segmentSize, manifest.marker(), manifest.points(), null));
+    index.reset(oldIndex.getStart());
+    while (!index.getLast().equals(oldIndex.getLast())) {
+      long position = index.getLast().endPosition();
+      LogPoint limit = oldIndex.findNextPoint(position);
+      while (position < limit.endPosition()) {
+        position = indexEntries(position, limit, index);
+      }
+      index.append(limit);
+    }
+    return index.copyPoints(index.getLast().index());
+  }
+
+  /**
+   * Appends the intact entries between {@code startPosition} and {@code limit}, exclusive, to
+   * {@code index}. Returns the position one block after the start of the first other entry.
+   */
+  private long indexEntries(long startPosition, LogPoint limit, PointIndex index)
+      throws IOException {
+    long position = startPosition;
+    int readSize = position == index.getLast().endPosition() ? READ_BYTES : Blocks.SIZE;
+    try (EntryScanner scanner = new EntryScanner(files, allocator, position, readSize)) {
+      LogPoint point = LogEntry.getPoint(scanner.readEntry(), 0);
+      while (point.term() == limit.term()
+          && point.canFollow(index.getLast())
+          && limit.canFollow(point)
+          && !point.equals(limit)) {
+        index.append(point);
+        position = point.endPosition();
+        point = LogEntry.getPoint(scanner.readEntry(), 0);
+      }
+    } catch (CorruptionException e) {
+      // A damaged entry gets no point. The scrub or a read starts its repair.
+    }
+    return position + Blocks.SIZE;
   }
 
   private long findStoredEndPosition(long basePosition) throws IOException {

@@ -87,11 +87,13 @@ final class LogRecovery {
       return log;
     }
     log.markerFile().close();
+    List<LogPoint> points =
+        new EntryVerifier(log.files(), allocator).rebuildPoints(manifest, options.segmentSize());
     SegmentSplit.beginSplit(fileSystem, directory);
     log.manifestFile()
         .write(
             new LogManifest(
-                options.segmentSize(), manifest.marker(), manifest.points(), manifest.lostPoint()));
+                options.segmentSize(), manifest.marker(), points, manifest.lostPoint()));
     return recoverFiles(directory, options, checkpointPoint, fileSystem, allocator);
   }
 

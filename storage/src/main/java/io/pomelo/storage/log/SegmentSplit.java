@@ -4,6 +4,7 @@ import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
+import io.pomelo.storage.file.ReadOnlyFileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -48,6 +49,10 @@ final class SegmentSplit {
     if (!fileSystem.exists(flagFile)) {
       return;
     }
+    if (fileSystem instanceof ReadOnlyFileSystem readOnlyFileSystem) {
+      addSegmentViews(files, readOnlyFileSystem);
+      return;
+    }
     LOGGER.info(
         "Copying the log in {} into segments of {} bytes, because disk-budget was lowered",
         files.directory(),
@@ -58,6 +63,23 @@ final class SegmentSplit {
     }
     fileSystem.delete(flagFile);
     fileSystem.syncDirectory(files.directory());
+  }
+
+  /** Makes each segment that has no file yet readable in the file that still holds it. */
+  private static void addSegmentViews(SegmentFiles files, ReadOnlyFileSystem fileSystem)
+      throws IOException {
+    long segmentSize = files.segmentSize();
+    for (long basePosition : SegmentFiles.listBasePositions(fileSystem, files.directory())) {
+      Path sourceFile = files.getFile(files.getSegment(basePosition));
+      try (FileHandle source = fileSystem.open(sourceFile, OpenMode.READ)) {
+        for (long offset = segmentSize; offset < source.getSize(); offset += segmentSize) {
+          Path file = files.getFile(files.getSegment(basePosition + offset));
+          if (!fileSystem.exists(file)) {
+            fileSystem.addFileView(file, sourceFile, offset);
+          }
+        }
+      }
+    }
   }
 
   /** Moves one segment at a time out of the file's end, and so needs the space of only one. */
