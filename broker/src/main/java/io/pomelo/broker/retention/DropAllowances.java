@@ -1,6 +1,7 @@
 package io.pomelo.broker.retention;
 
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.Limits;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -16,7 +17,11 @@ final class DropAllowances {
    */
   private static final int DECAY_DIVISOR = 4;
 
-  private record TopicState(long quotaBytes, long publishedBytes) {}
+  /**
+   * Only whole messages are dropped, which frees up to one message more than needed. {@code
+   * maxSurplusBytes} bounds what remains of that space for later messages.
+   */
+  private record TopicState(long quotaBytes, long publishedBytes, long maxSurplusBytes) {}
 
   private final Map<Integer, TopicState> statesByTopicId = new TreeMap<>();
 
@@ -26,13 +31,21 @@ final class DropAllowances {
     long backlogBytes = backlog.getTotalBytes();
     TopicState previous =
         statesByTopicId.getOrDefault(
-            topicId, new TopicState(backlogBytes, backlog.getPublishedBytes()));
+            topicId, new TopicState(backlogBytes, backlog.getPublishedBytes(), 0));
     long addedBytes = Math.max(0, backlog.getPublishedBytes() - previous.publishedBytes());
     long excessBytes = Math.max(0, backlogBytes - previous.quotaBytes());
+    long unusedBytes =
+        Math.min(previous.quotaBytes() - backlogBytes, previous.maxSurplusBytes() - addedBytes);
+    long surplusBytes = Math.max(0, unusedBytes - addedBytes / DECAY_DIVISOR);
     long allowedBytes =
-        backlogBytes - excessBytes - Math.min(excessBytes, addedBytes) / DECAY_DIVISOR;
+        backlogBytes
+            + surplusBytes
+            - excessBytes
+            - Math.min(excessBytes, addedBytes) / DECAY_DIVISOR;
     long quotaBytes = Math.min(budgetQuotaBytes, Math.max(diskQuotaBytes, allowedBytes));
-    statesByTopicId.put(topicId, new TopicState(quotaBytes, backlog.getPublishedBytes()));
+    long maxSurplusBytes = backlogBytes > quotaBytes ? Limits.MAX_BODY_BYTES : surplusBytes;
+    statesByTopicId.put(
+        topicId, new TopicState(quotaBytes, backlog.getPublishedBytes(), maxSurplusBytes));
     return quotaBytes;
   }
 

@@ -224,6 +224,27 @@ class EarlyExpiryTest {
     brokers.sendTraffic(0.02);
   }
 
+  @Test
+  void smallSendsShareTheSpaceOfOneDroppedMessage() {
+    TopicMetadata events = createDroppingTopic();
+    int largeCount = (int) (BUDGET_BYTES * 0.3 / 30_000);
+    for (int index = 0; index < largeCount; index++) {
+      brokers.producer.send(TestMessage.of(events, "a", "x".repeat(30_000)));
+      group.runFor(20);
+    }
+    group.getNodes().forEach(node -> node.getFileSystem().setCapacityBytes(BUDGET_BYTES * 6 / 10));
+    group.runFor(15_000);
+
+    int smallCount = 20;
+    for (int index = 0; index < smallCount; index++) {
+      brokers.producer.send(TestMessage.of(events, "a", "small"));
+      group.runFor(3000);
+    }
+
+    assertThat(brokers.fetchBodies(group.awaitLeader(), events).size())
+        .isEqualTo(largeCount - 1 + smallCount);
+  }
+
   private TopicMetadata createDroppingTopic() {
     return brokers.createTopic(
         "events", TopicConfig.DEFAULT.withBacklogQuota(0, BacklogPolicy.DROP));
