@@ -160,6 +160,7 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 [broker-repeated-deletions-keep-disk-space](bug-broker-repeated-deletions-keep-disk-space.md),
 [broker-size-marks-exhaust-heap](bug-broker-size-marks-exhaust-heap.md),
 [broker-small-message-backlog-fills-disk](bug-broker-small-message-backlog-fills-disk.md),
+[broker-small-sends-drop-large-backlog](bug-broker-small-sends-drop-large-backlog.md),
 [broker-sparse-timers-late-after-long-outage](bug-broker-sparse-timers-late-after-long-outage.md),
 [broker-temporary-files-drop-unconsumed-messages](bug-broker-temporary-files-drop-unconsumed-messages.md),
 [broker-timer-burst-drops-other-topics-backlog](bug-broker-timer-burst-drops-other-topics-backlog.md),
@@ -385,10 +386,10 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 [storage-slow-fsync-election-livelock](bug-storage-slow-fsync-election-livelock.md),
 [storage-snapshot-fills-disk-and-never-ends](bug-storage-snapshot-fills-disk-and-never-ends.md),
 [storage-snapshot-never-ends-on-slow-link](bug-storage-snapshot-never-ends-on-slow-link.md),
-[storage-start-fails-on-full-btrfs](bug-storage-start-fails-on-full-btrfs.md),
+[storage-split-log-never-freed](bug-storage-split-log-never-freed.md), [storage-start-fails-on-full-btrfs](bug-storage-start-fails-on-full-btrfs.md),
 [storage-timer-body-write-error-ignored](bug-storage-timer-body-write-error-ignored.md),
-[storage-vote-saves-accumulate](bug-storage-vote-saves-accumulate.md), [test-ports-collide](bug-test-ports-collide.md),
-[two-dead-letters-of-one-message](bug-two-dead-letters-of-one-message.md),
+[storage-verify-fails-during-split](bug-storage-verify-fails-during-split.md), [storage-vote-saves-accumulate](bug-storage-vote-saves-accumulate.md),
+[test-ports-collide](bug-test-ports-collide.md), [two-dead-letters-of-one-message](bug-two-dead-letters-of-one-message.md),
 [upgrade-large-copy-exceeds-released-limit](bug-upgrade-large-copy-exceeds-released-limit.md),
 [upgrade-remove-group-stops-old-nodes](bug-upgrade-remove-group-stops-old-nodes.md),
 [upgrade-restored-group-refuses-clients](bug-upgrade-restored-group-refuses-clients.md).
