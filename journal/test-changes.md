@@ -285,3 +285,8 @@ A model that wrote none of them compared each test on 9027c7ea with its version 
 The changes to the existing tests in `SecuredBackupTest`, `SendWindowTest`, `RequestFuzzTest`, `VolumeRollbackTest`, `AbandonedSendTest`, `RestoreTest`,
 `AcknowledgedTimersTest`, `SendSchedulerTest`, `FilterEvaluatorTest`, `PartialRestoreTest` and `AuthorizationTest` are mechanical.
 `RevocationTest` and the restarted broadcast consumer's test in `OffsetSequenceTest` lost only marks of expected failures.
+
+## Changes without a second reader
+
+`HandlerPoolTest#queueWhoseCallsAreAllSlowAndOverlapIsReleased` once found a watermark of 0 on a busy machine. By inference, virtual time reached the revocation before a worker thread
+had run. The test now first waits for one call; its assertion is the same. Other changes after 9027c7ea have had no second reader either.

@@ -268,6 +268,9 @@ class HandlerPoolTest {
           endTimesMsByCall.put(call, clock.getWallTimeMs() + 3000);
           call.await();
         });
+    // Virtual time can otherwise reach the revocation before any worker thread has run.
+    fixture.brokers.appendMessage(0, "key-0", "", "");
+    fixture.advanceUntil(() -> !endTimesMsByCall.isEmpty());
     AtomicInteger stepCount = new AtomicInteger();
 
     fixture.advanceUntil(
