@@ -130,6 +130,7 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 - Rolling upgrades from 0.1.0 and 0.2.0 had no violation and no failed send on 9027c7ea, but only at 4,000 messages/s on one group.
 - `MigrationTest`, which is outside CI, reports late timers on four cores, as it did before the fixes.
 - [test-changes.md](test-changes.md) lists the tests that became weaker.
+- By inference, a node's first RocketMQ request can take over 1 s on a busy machine, because the adapter starts only then. Tests avoid that.
 - Some Remoting tests [fail on an overloaded machine](bug-remoting-tests-fail-under-load.md). `orderlyConsumerDeadLettersAfterItsLastAttempt` got two dead letters in 2 of 120 such runs, probably by K1.
 
 ## Fixed

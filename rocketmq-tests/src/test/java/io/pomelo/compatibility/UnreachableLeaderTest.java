@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.rocketmq.client.ClientConfig;
 import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
+import org.apache.rocketmq.client.impl.MQClientManager;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,7 @@ class UnreachableLeaderTest extends Scenario {
   void sendsAndTimersContinueThroughAFollower(@TempDir Path directory) throws Exception {
     LocalCluster cluster = startCluster(directory);
     int leaderId = cluster.awaitLeader(0);
+    startAdapters();
     DefaultMQProducer producer = startProducer();
     awaitAssertion(
         () ->
@@ -67,6 +69,17 @@ class UnreachableLeaderTest extends Scenario {
     }
     addResource(cluster).startNodes();
     return cluster;
+  }
+
+  /** A node starts its adapter at the first connection, which can outlast the clients' timeout. */
+  private void startAdapters() throws Exception {
+    DefaultMQProducer producer = startProducer();
+    var api =
+        MQClientManager.getInstance().getOrCreateMQClientInstance(producer).getMQClientAPIImpl();
+    for (String address : addresses) {
+      awaitAssertion(() -> api.getBrokerRuntimeInfo(address, 3000));
+    }
+    producer.shutdown();
   }
 
   private DefaultMQProducer startProducer() throws Exception {
