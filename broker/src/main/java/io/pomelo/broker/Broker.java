@@ -3,7 +3,7 @@ package io.pomelo.broker;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.admission.ReplicaBacklog;
 import io.pomelo.broker.consumer.ConsumerService;
-import io.pomelo.broker.consumer.group.NewConsumerMarks;
+import io.pomelo.broker.consumer.membership.NewConsumerMarks;
 import io.pomelo.broker.core.AgeCorrection;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;

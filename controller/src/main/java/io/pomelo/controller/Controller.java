@@ -2,6 +2,13 @@ package io.pomelo.controller;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.controller.metadata.GrowthStep;
+import io.pomelo.controller.metadata.MetadataCatalog;
+import io.pomelo.controller.metadata.MetadataRecovery;
+import io.pomelo.controller.metadata.MetadataWatches;
+import io.pomelo.controller.metadata.Relocation;
+import io.pomelo.controller.operation.GrowthDriver;
+import io.pomelo.controller.placement.GroupBudgets;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;

@@ -1,6 +1,6 @@
 /**
- * The controller, a replicated state machine that owns the cluster metadata, and the synchronizer
- * that copies the metadata into a broker group. Both run on the replica thread.
+ * The controller, a replicated state machine that owns the cluster metadata. It runs on the replica
+ * thread.
  */
 @NullMarked
 package io.pomelo.controller;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.controller.placement.HashShare;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.ManualClock;

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
+import io.pomelo.controller.metadata.MetadataCatalog;
+import io.pomelo.controller.placement.GroupRows;
+import io.pomelo.controller.placement.QueueIdAllocator;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.ClusterMetadata;

@@ -1,7 +1,7 @@
 package io.pomelo.broker.growth;
 
 import io.pomelo.broker.consumer.ConsumerService;
-import io.pomelo.broker.consumer.group.TopicLookup;
+import io.pomelo.broker.consumer.state.TopicLookup;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.LogTimeSearch;

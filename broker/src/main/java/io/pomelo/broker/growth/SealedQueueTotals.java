@@ -1,7 +1,7 @@
 package io.pomelo.broker.growth;
 
 import io.pomelo.broker.consumer.ConsumerService;
-import io.pomelo.broker.consumer.group.SubscriptionSummary;
+import io.pomelo.broker.consumer.state.SubscriptionSummary;
 import io.pomelo.protocol.Units;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.growth.GrowthWait;

@@ -1,7 +1,7 @@
 package io.pomelo.broker.retention;
 
 import io.pomelo.broker.consumer.ConsumerService;
-import io.pomelo.broker.consumer.group.SubscriptionSynchronizer;
+import io.pomelo.broker.consumer.subscription.SubscriptionSynchronizer;
 import io.pomelo.broker.core.AgeCorrection;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;

@@ -1,7 +1,7 @@
 package io.pomelo.broker.retention;
 
 import io.pomelo.broker.consumer.ConsumerService;
-import io.pomelo.broker.consumer.group.SubscriptionSummary;
+import io.pomelo.broker.consumer.state.SubscriptionSummary;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.metadata.BacklogPolicy;

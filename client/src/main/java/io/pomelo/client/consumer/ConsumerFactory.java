@@ -4,6 +4,14 @@ import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.MetadataCache;
+import io.pomelo.client.consumer.options.ApplicationHandler;
+import io.pomelo.client.consumer.options.ConsumerOptions;
+import io.pomelo.client.consumer.options.MessageSelector;
+import io.pomelo.client.consumer.options.Ordering;
+import io.pomelo.client.consumer.options.PollDemand;
+import io.pomelo.client.consumer.options.SubscribedTopic;
+import io.pomelo.client.consumer.pool.HandlerPool;
+import io.pomelo.client.consumer.retry.FailureTopics;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
@@ -38,7 +46,7 @@ public final class ConsumerFactory {
   }
 
   /**
-   * Starts to build a member whose handler passes each message to a remote client, as a {@link
+   * Starts to build a member whose handler passes each message to a remote client, as a {@code
    * DeferredCall}. The handler also gets the retries of the group's other topics.
    */
   public ConsumerBuilder newEmbeddedConsumer(String consumerGroup, PollDemand demand) {
@@ -92,7 +100,7 @@ public final class ConsumerFactory {
                     .toList());
   }
 
-  /** {@link SourceSet} subscribes to the topic once the cached metadata has it. */
+  /** {@code SourceSet} subscribes to the topic once the cached metadata has it. */
   private CompletableFuture<?> createRetryTopic(ConsumerOptions options) {
     if (options.ordering() != Ordering.NONE) {
       return CompletableFuture.completedFuture(true);

@@ -5,6 +5,18 @@ import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.RequestException;
 import io.pomelo.client.cluster.ResourceRegistry;
+import io.pomelo.client.consumer.context.ConsumerContext;
+import io.pomelo.client.consumer.context.StartTime;
+import io.pomelo.client.consumer.membership.GroupMember;
+import io.pomelo.client.consumer.options.ApplicationHandler;
+import io.pomelo.client.consumer.options.ConsumerOptions;
+import io.pomelo.client.consumer.options.Deadline;
+import io.pomelo.client.consumer.options.SubscribedTopic;
+import io.pomelo.client.consumer.pool.HandlerPool;
+import io.pomelo.client.consumer.reader.QueueReader;
+import io.pomelo.client.consumer.retry.FailureHandler;
+import io.pomelo.client.consumer.source.MessageSource;
+import io.pomelo.client.consumer.source.SourceSet;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.protocol.ErrorCode;
@@ -21,8 +33,6 @@ import org.slf4j.LoggerFactory;
 
 /** Polls one {@link MessageSource} per broker group, from the consumer's start to its close. */
 final class DefaultConsumer implements Consumer {
-  static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-
   /** After this long, one reachable broker group suffices to start; the others are joined later. */
   private static final Duration PARTIAL_START_DELAY = Duration.ofSeconds(3);
 
@@ -106,7 +116,8 @@ final class DefaultConsumer implements Consumer {
             handlerPool,
             failureHandler,
             this::requestStop);
-    this.sourceSet = new SourceSet(context, topics);
+    this.sourceSet =
+        new SourceSet(context, topics, options.isReader() ? QueueReader::new : GroupMember::new);
     sourceSet.openSources();
   }
 
@@ -190,7 +201,7 @@ final class DefaultConsumer implements Consumer {
       }
     }
     if (!termination.isDone()) {
-      runtime.schedule(POLL_INTERVAL, this::poll);
+      runtime.schedule(ConsumerContext.POLL_INTERVAL, this::poll);
     }
   }
 

@@ -10,7 +10,7 @@ import io.pomelo.client.Producer;
 import io.pomelo.client.SubscriptionTotals;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.RequestException;
-import io.pomelo.client.consumer.FailureTopics;
+import io.pomelo.client.consumer.retry.FailureTopics;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;

@@ -3,7 +3,7 @@ package io.pomelo.client.inspection;
 import io.pomelo.client.DeadLetter;
 import io.pomelo.client.Message;
 import io.pomelo.client.MessageDetails;
-import io.pomelo.client.consumer.MessageOrigin;
+import io.pomelo.client.consumer.origin.MessageOrigin;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.TopicNames;

@@ -2,7 +2,7 @@ package io.pomelo.client.inspection;
 
 import io.pomelo.client.DeadLetter;
 import io.pomelo.client.MessageDetails;
-import io.pomelo.client.consumer.RocketMqCopies;
+import io.pomelo.client.consumer.origin.RocketMqCopies;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

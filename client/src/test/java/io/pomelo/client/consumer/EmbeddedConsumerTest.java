@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.ReceivedMessage;
+import io.pomelo.client.consumer.options.PollDemand;
+import io.pomelo.client.consumer.pool.DeferredCall;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.client.Consumer;
+import io.pomelo.client.consumer.pool.DeferredCall;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.pomelo.grpc.consumer;
 
 import io.pomelo.client.ReceivedMessage;
-import io.pomelo.client.consumer.DeferredCall;
+import io.pomelo.client.consumer.pool.DeferredCall;
 import io.pomelo.client.runtime.ClientRuntime;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -2,8 +2,8 @@ package io.pomelo.grpc.consumer;
 
 import apache.rocketmq.v2.Message;
 import io.pomelo.client.ReceivedMessage;
-import io.pomelo.client.consumer.DeferredCall;
-import io.pomelo.client.consumer.RocketMqCopies;
+import io.pomelo.client.consumer.origin.RocketMqCopies;
+import io.pomelo.client.consumer.pool.DeferredCall;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.grpc.message.ProtobufMessages;
 import io.pomelo.rocketmq.message.RocketMqMessage;

@@ -1,6 +1,6 @@
 package io.pomelo.grpc.consumer;
 
-import io.pomelo.client.consumer.DeferredCall;
+import io.pomelo.client.consumer.pool.DeferredCall;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.grpc.consumer.PeerRequest.Outcome;
 import io.pomelo.grpc.transport.GrpcClient;

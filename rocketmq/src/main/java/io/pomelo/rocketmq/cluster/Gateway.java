@@ -6,7 +6,7 @@ import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.cluster.MetadataCache;
-import io.pomelo.client.consumer.FailureTopics;
+import io.pomelo.client.consumer.retry.FailureTopics;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.protocol.ErrorCode;

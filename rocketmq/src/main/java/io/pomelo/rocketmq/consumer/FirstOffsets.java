@@ -1,6 +1,6 @@
 package io.pomelo.rocketmq.consumer;
 
-import io.pomelo.client.consumer.HandoverQuery;
+import io.pomelo.client.consumer.source.HandoverQuery;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;

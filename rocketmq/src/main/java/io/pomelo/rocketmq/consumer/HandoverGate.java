@@ -1,6 +1,6 @@
 package io.pomelo.rocketmq.consumer;
 
-import io.pomelo.client.consumer.HandoverQuery;
+import io.pomelo.client.consumer.source.HandoverQuery;
 import io.pomelo.protocol.growth.HandoverState;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;

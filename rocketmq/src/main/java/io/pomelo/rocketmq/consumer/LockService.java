@@ -1,7 +1,7 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.cluster.Call;
-import io.pomelo.client.consumer.HandoverQuery;
+import io.pomelo.client.consumer.source.HandoverQuery;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.protocol.consumer.LockQueuesRequest;
 import io.pomelo.protocol.consumer.LockQueuesRequest.Handover;

@@ -2,7 +2,7 @@ package io.pomelo.rocketmq.message;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.pomelo.client.consumer.OriginTopic;
+import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.ClusterMetadata;

@@ -2,7 +2,7 @@ package io.pomelo.rocketmq.producer;
 
 import io.pomelo.client.Message;
 import io.pomelo.client.SendResult;
-import io.pomelo.client.consumer.OriginTopic;
+import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.client.producer.BatchingProducer;
 import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.protocol.TopicNames;

@@ -2,7 +2,7 @@ package io.pomelo.rocketmq.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.client.consumer.MessageOrigin;
+import io.pomelo.client.consumer.origin.MessageOrigin;
 import io.pomelo.protocol.ExpectedFailure;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -19,7 +19,7 @@ import io.pomelo.client.MessageQuery;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.cluster.MessageId;
-import io.pomelo.client.consumer.MessageOrigin;
+import io.pomelo.client.consumer.origin.MessageOrigin;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.TopicNames;
 import java.io.IOException;

@@ -19,7 +19,7 @@ import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionState;
 import io.pomelo.client.cluster.ClusterClient;
-import io.pomelo.client.consumer.HandoverQuery;
+import io.pomelo.client.consumer.source.HandoverQuery;
 import io.pomelo.client.runtime.ServerAddress;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.GrowthWait;

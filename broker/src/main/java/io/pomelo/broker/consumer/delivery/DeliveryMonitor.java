@@ -1,7 +1,7 @@
 package io.pomelo.broker.consumer.delivery;
 
 import io.pomelo.broker.admission.ReplicaBacklog;
-import io.pomelo.broker.consumer.group.GroupState;
+import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;

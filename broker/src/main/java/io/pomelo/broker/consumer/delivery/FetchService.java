@@ -1,8 +1,8 @@
 package io.pomelo.broker.consumer.delivery;
 
-import io.pomelo.broker.consumer.group.GroupState;
-import io.pomelo.broker.consumer.group.TagFilter;
-import io.pomelo.broker.consumer.group.TopicLookup;
+import io.pomelo.broker.consumer.state.GroupState;
+import io.pomelo.broker.consumer.state.TagFilter;
+import io.pomelo.broker.consumer.state.TopicLookup;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.core.RecordIds;

@@ -1,6 +1,6 @@
 package io.pomelo.broker.consumer.delivery;
 
-import io.pomelo.broker.consumer.group.TagFilter;
+import io.pomelo.broker.consumer.state.TagFilter;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.storage.index.IndexEntries;
 

@@ -1,9 +1,9 @@
 package io.pomelo.broker.consumer.delivery;
 
 import io.pomelo.broker.admission.ReplicaBacklog;
-import io.pomelo.broker.consumer.group.AssignmentListener;
-import io.pomelo.broker.consumer.group.GroupState;
-import io.pomelo.broker.consumer.group.TagFilter;
+import io.pomelo.broker.consumer.state.AssignmentListener;
+import io.pomelo.broker.consumer.state.GroupState;
+import io.pomelo.broker.consumer.state.TagFilter;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Encodable;

@@ -1,6 +1,18 @@
 package io.pomelo.broker.consumer.group;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.consumer.assignment.SuspensionService;
+import io.pomelo.broker.consumer.membership.FailureReports;
+import io.pomelo.broker.consumer.membership.LeaseTable;
+import io.pomelo.broker.consumer.progress.ChangeFence;
+import io.pomelo.broker.consumer.progress.ExpiredOffsets;
+import io.pomelo.broker.consumer.progress.SkippedCalls;
+import io.pomelo.broker.consumer.progress.SubscriptionEditor;
+import io.pomelo.broker.consumer.state.ConsumerGroup;
+import io.pomelo.broker.consumer.state.GroupState;
+import io.pomelo.broker.consumer.state.Member;
+import io.pomelo.broker.consumer.state.Subscription;
+import io.pomelo.broker.consumer.subscription.SubscriptionSynchronizer;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;

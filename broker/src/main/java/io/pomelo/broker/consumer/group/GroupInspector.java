@@ -1,5 +1,15 @@
 package io.pomelo.broker.consumer.group;
 
+import io.pomelo.broker.consumer.membership.FailureReports;
+import io.pomelo.broker.consumer.membership.LeaseTable;
+import io.pomelo.broker.consumer.progress.ExpiredOffsets;
+import io.pomelo.broker.consumer.state.ConsumerGroup;
+import io.pomelo.broker.consumer.state.GroupDirectory;
+import io.pomelo.broker.consumer.state.GroupState;
+import io.pomelo.broker.consumer.state.Member;
+import io.pomelo.broker.consumer.state.ProgressTable;
+import io.pomelo.broker.consumer.state.Subscription;
+import io.pomelo.broker.consumer.state.TopicQueues;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;

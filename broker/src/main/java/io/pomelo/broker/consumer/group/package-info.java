@@ -1,7 +1,4 @@
-/**
- * The replicated state of consumer groups: subscriptions, members, queue ownership and progress.
- * Only applied commands change it, so it is equal on all replicas.
- */
+/** Serves the requests of consumers and operators about consumer groups. */
 @NullMarked
 package io.pomelo.broker.consumer.group;
 

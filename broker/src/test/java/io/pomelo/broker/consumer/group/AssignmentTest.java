@@ -8,6 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.consumer.TestMember;
+import io.pomelo.broker.consumer.state.ConsumerGroup;
+import io.pomelo.broker.consumer.state.JoinValidator;
+import io.pomelo.broker.consumer.state.Member;
+import io.pomelo.broker.consumer.state.OwnershipTable;
+import io.pomelo.broker.consumer.state.ProgressTable;
+import io.pomelo.broker.consumer.state.QueueAssigner;
+import io.pomelo.broker.consumer.state.Subscription;
+import io.pomelo.broker.consumer.state.TopicQueues;
 import io.pomelo.broker.core.MemoryLedger;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
@@ -46,7 +54,7 @@ class AssignmentTest {
     TestMember second = joinOrders(2);
 
     assertThat(first.connection.takePushes(FrameType.ASSIGNMENT_CHANGED)).hasSize(1);
-    TestMember.advanceWithHeartbeats(fixture, 3 * LeaseTable.LEASE_MS, first, second);
+    TestMember.advanceWithHeartbeats(fixture, 3 * Member.LEASE_MS, first, second);
     assertThat(first.getRevokedQueueIds()).containsExactly(3, 4, 5);
     assertThat(second.getQueueIds()).isEmpty();
 

@@ -2,6 +2,8 @@ package io.pomelo.broker.consumer.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.broker.consumer.membership.FailureReports;
+import io.pomelo.broker.consumer.state.Member;
 import io.pomelo.protocol.ManualClock;
 import io.pomelo.protocol.inspection.BlockingMessage;
 import io.pomelo.protocol.inspection.HandlerFailure;

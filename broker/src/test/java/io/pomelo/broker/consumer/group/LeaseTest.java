@@ -10,6 +10,8 @@ import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.TestEntry;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.broker.consumer.TestStream;
+import io.pomelo.broker.consumer.membership.LeaseTable;
+import io.pomelo.broker.consumer.state.Member;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.FetchRequest;
@@ -24,7 +26,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest {
-  private static final int EXPIRY_MS = LeaseTable.LEASE_MS + LeaseTable.EXPIRY_MARGIN_MS;
+  private static final int EXPIRY_MS = Member.LEASE_MS + LeaseTable.EXPIRY_MARGIN_MS;
 
   @AutoClose private final BrokerFixture fixture = new BrokerFixture();
   private final TopicMetadata orders = fixture.createTopic("orders", 1);
@@ -35,7 +37,7 @@ class LeaseTest {
   void disconnectedMemberKeepsItsQueuesUntilItsLeaseHasEnded() {
     fixture.closeConnection(owner.connection);
 
-    advanceWithHeartbeats(fixture, LeaseTable.LEASE_MS, standby);
+    advanceWithHeartbeats(fixture, Member.LEASE_MS, standby);
     assertThat(standby.getQueueIds()).isEmpty();
     advanceWithHeartbeats(fixture, LeaseTable.EXPIRY_MARGIN_MS, standby);
     assertThat(standby.getQueueIds()).containsExactly(0);
@@ -47,7 +49,7 @@ class LeaseTest {
     TestMember successor = TestMember.joinGroup(fixture, "shipping", Long.MAX_VALUE, orders);
     changeLeader();
 
-    advanceWithHeartbeats(fixture, LeaseTable.NODE_LEASE_MS, successor);
+    advanceWithHeartbeats(fixture, Member.NODE_LEASE_MS, successor);
     assertThat(successor.getQueueIds()).isEmpty();
 
     advanceWithHeartbeats(fixture, LeaseTable.EXPIRY_MARGIN_MS, successor);
@@ -56,13 +58,13 @@ class LeaseTest {
 
   @Test
   void newLeaderWaitsAFullLease() {
-    advanceWithHeartbeats(fixture, LeaseTable.LEASE_MS, owner, standby);
+    advanceWithHeartbeats(fixture, Member.LEASE_MS, owner, standby);
     fixture.setLeader(false);
     fixture.advanceMs(500);
     assertRefused(ErrorCode.NOT_LEADER, standby::sendHeartbeat);
     fixture.setLeader(true);
 
-    advanceWithHeartbeats(fixture, LeaseTable.LEASE_MS, standby);
+    advanceWithHeartbeats(fixture, Member.LEASE_MS, standby);
     assertThat(standby.getQueueIds()).isEmpty();
     advanceWithHeartbeats(fixture, LeaseTable.EXPIRY_MARGIN_MS, standby);
     assertThat(standby.getQueueIds()).containsExactly(0);
@@ -73,7 +75,7 @@ class LeaseTest {
     fixture.closeConnection(owner.connection);
     fixture.runUntilIdle();
     for (int election = 0; election < 2; election++) {
-      advanceWithHeartbeats(fixture, LeaseTable.LEASE_MS / 2, standby);
+      advanceWithHeartbeats(fixture, Member.LEASE_MS / 2, standby);
       changeLeader();
     }
 

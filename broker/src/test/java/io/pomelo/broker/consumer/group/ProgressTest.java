@@ -11,6 +11,7 @@ import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.broker.consumer.TestStream;
+import io.pomelo.broker.consumer.state.ProgressTable;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.OffsetRange;

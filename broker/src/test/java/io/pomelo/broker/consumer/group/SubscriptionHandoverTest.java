@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.BrokerFixture;
+import io.pomelo.broker.consumer.state.Member;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.retention.TestSubscription;
 import io.pomelo.protocol.Wire;
@@ -98,8 +99,8 @@ class SubscriptionHandoverTest {
 
   /** Outlasts a member's lease. */
   private void advanceClocks() {
-    source.advanceMs(2L * LeaseTable.LEASE_MS);
-    target.advanceMs(2L * LeaseTable.LEASE_MS);
+    source.advanceMs(2L * Member.LEASE_MS);
+    target.advanceMs(2L * Member.LEASE_MS);
   }
 
   private ByteBuf readSubscribers() {

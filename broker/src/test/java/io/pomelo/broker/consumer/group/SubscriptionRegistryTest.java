@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.BrokerFixture;
+import io.pomelo.broker.consumer.state.Member;
+import io.pomelo.broker.consumer.state.SubscriptionRegistry;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.retention.TestSubscription;
 import io.pomelo.protocol.FormatVersion;
@@ -65,7 +67,7 @@ class SubscriptionRegistryTest {
         CommandType.BEGIN_ID_EPOCH, Unpooled.buffer().writeLong(1L << 50).writeLong(1));
     fixture.log.propose(CommandType.CONFIRM_METADATA, Unpooled.buffer());
     fixture.runUntilIdle();
-    fixture.advanceMs(2L * LeaseTable.LEASE_MS);
+    fixture.advanceMs(2L * Member.LEASE_MS);
     new TestSubscription(fixture, orders, "audit").acknowledgeUpTo(0);
 
     assertThat(readChanges(lostSequence).histories())

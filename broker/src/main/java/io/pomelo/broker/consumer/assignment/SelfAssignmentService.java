@@ -1,0 +1,546 @@
+package io.pomelo.broker.consumer.assignment;
+
+import io.pomelo.broker.consumer.state.ConsumerGroup;
+import io.pomelo.broker.consumer.state.GroupDirectory;
+import io.pomelo.broker.consumer.state.GroupState;
+import io.pomelo.broker.consumer.state.ResetConfirmations;
+import io.pomelo.broker.consumer.state.SelfAssignment;
+import io.pomelo.broker.consumer.state.SelfAssignment.QueueLock;
+import io.pomelo.broker.consumer.state.Subscription;
+import io.pomelo.broker.consumer.state.TopicLookup;
+import io.pomelo.broker.consumer.subscription.SubscriptionSynchronizer;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.CommandType;
+import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
+import io.pomelo.protocol.consumer.CommitOffsetsResponse;
+import io.pomelo.protocol.consumer.CommitSource;
+import io.pomelo.protocol.consumer.GetOffsetsRequest;
+import io.pomelo.protocol.consumer.GetOffsetsResponse;
+import io.pomelo.protocol.consumer.LockQueuesRequest;
+import io.pomelo.protocol.consumer.LockQueuesRequest.Handover;
+import io.pomelo.protocol.consumer.LockQueuesRequest.Successor;
+import io.pomelo.protocol.consumer.LockQueuesResponse;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.consumer.ReportMembersRequest;
+import io.pomelo.protocol.consumer.ReportMembersRequest.MemberCount;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.storage.index.QueueIndexStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the offsets and queue locks of consumers that do not join their group, as RocketMQ clients
+ * do not. They use the same subscriptions as members, so retention and inspection treat both alike.
+ *
+ * <p>Every renewal is a command. Each replica notes when it applied them, which is after the holder
+ * sent them, and the leader expires all locks up to a log position once a whole lease has passed
+ * since.
+ */
+public final class SelfAssignmentService {
+
+  private static final long LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(LockQueuesRequest.LEASE_MS);
+
+  /** The renewals of one such interval expire with one command. */
+  private static final long EXPIRY_RESOLUTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * Pull consumers may seek without an offset query, so they confirm a reset only for this long.
+   */
+  private static final long PULL_CONSUMER_CONFIRMATION_MS = TimeUnit.MINUTES.toMillis(5);
+
+  private record Expiry(long deadlineNanos, long position) {}
+
+  private final BrokerContext context;
+  private final QueueTable queueTable;
+  private final GroupState state;
+  private final SubscriptionSynchronizer synchronizer;
+  private final GroupDirectory directory;
+
+  /**
+   * In ascending order. An element stays until its command is applied, since leadership may change.
+   */
+  private final ArrayDeque<Expiry> expiries = new ArrayDeque<>();
+
+  private long proposedExpiryPosition;
+  private List<MemberCount> reportedCounts = List.of();
+
+  public SelfAssignmentService(
+      BrokerContext context,
+      QueueTable queueTable,
+      GroupState state,
+      SubscriptionSynchronizer synchronizer) {
+    this.synchronizer = synchronizer;
+    this.context = context;
+    this.queueTable = queueTable;
+    this.state = state;
+    directory = state.getDirectory();
+    if (directory.getLastLockPosition() > directory.getExpiredLockPosition()) {
+      scheduleExpiry(directory.getLastLockPosition());
+    }
+
+    Dispatcher dispatcher = context.dispatcher();
+    dispatcher.registerRequestHandler(
+        FrameType.REPORT_MEMBERS, ReportMembersRequest::decode, this::handleMemberReport);
+    dispatcher.registerLeaderHandler(
+        FrameType.GET_OFFSETS, GetOffsetsRequest::decode, this::handleGetOffsets);
+    dispatcher.registerLeaderHandler(
+        FrameType.COMMIT_OFFSETS,
+        CommitOffsetsRequest::decode,
+        (request, commit) ->
+            proposeRequest(
+                request, CommandType.COMMIT_OFFSETS, commit, commit.requiredMetadataVersion()));
+    dispatcher.registerLeaderHandler(
+        FrameType.LOCK_QUEUES,
+        LockQueuesRequest::decode,
+        (request, lock) -> {
+          lock.queueIds().forEach(queueId -> checkSubscriptionKnown(lock.consumerGroup(), queueId));
+          proposeRequest(request, CommandType.LOCK_QUEUES, lock, lock.requiredMetadataVersion());
+        });
+    dispatcher.registerCommandHandler(
+        CommandType.COMMIT_OFFSETS, command -> applyRequest(command, this::commitOffsets));
+    dispatcher.registerCommandHandler(
+        CommandType.LOCK_QUEUES, command -> applyRequest(command, this::changeLocks));
+    dispatcher.registerCommandHandler(CommandType.EXPIRE_LOCKS, this::applyExpiry);
+  }
+
+  public void poll() {
+    Expiry next = expiries.peek();
+    if (next != null
+        && next.position() > proposedExpiryPosition
+        && context.log().isLeader()
+        && context.clock().getMonotonicNanos() - next.deadlineNanos() >= 0) {
+      proposedExpiryPosition = next.position();
+      context
+          .proposer()
+          .proposeCommand(CommandType.EXPIRE_LOCKS, body -> body.writeLong(next.position()));
+    }
+  }
+
+  public void onLeadershipLost() {
+    proposedExpiryPosition = 0;
+  }
+
+  private void handleMemberReport(Request request, ReportMembersRequest report) {
+    reportedCounts.forEach(previous -> setMemberCount(previous.subscription(), 0));
+    reportedCounts = report.counts();
+    reportedCounts.forEach(current -> setMemberCount(current.subscription(), current.count()));
+    request.sendResponse(Encodable.EMPTY);
+  }
+
+  private void setMemberCount(SubscriptionId id, int count) {
+    Subscription subscription = directory.findSubscription(id);
+    if (subscription != null) {
+      subscription.getSelfAssignment().setMemberCount(count);
+    }
+  }
+
+  private void handleGetOffsets(Request request, GetOffsetsRequest query) {
+    TopicLookup.checkVersion(queueTable, query.requiredMetadataVersion());
+    TopicMetadata topic = queueTable.findTopic(query.queueId());
+    if (topic != null && !query.consumerGroup().isEmpty()) {
+      // A consumer that is told of no subscription may start at the queue's end.
+      TopicLookup.checkInherited(queueTable, topic);
+      checkSubscriptionKnown(query.consumerGroup(), query.queueId());
+    }
+    context
+        .log()
+        .confirmLeadership(
+            confirmed -> {
+              int queueId = query.queueId();
+              if (!confirmed || !context.log().isLeader()) {
+                request.sendError(
+                    ErrorCode.NOT_LEADER,
+                    context.log().getLeaderId(),
+                    "the node lost leadership before a majority confirmed the offsets");
+              } else if (queueTable.findTopic(queueId) == null) {
+                request.sendError(
+                    ErrorCode.TOPIC_NOT_FOUND, "the topic of queue " + queueId + " was deleted");
+              } else {
+                request.sendResponse(readOffsets(query.consumerGroup(), queueId));
+              }
+            });
+  }
+
+  /** A new leader may be about to copy a subscription that was created during the election. */
+  private void checkSubscriptionKnown(String consumerGroup, int queueId) {
+    TopicMetadata topic = queueTable.findTopic(queueId);
+    if (synchronizer.isAwaitingFirstRound()
+        && topic != null
+        && findSubscription(consumerGroup, queueId) == null) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "the leader is still asking other broker groups for the subscriptions of consumer group '"
+              + consumerGroup
+              + "'");
+    }
+  }
+
+  private GetOffsetsResponse readOffsets(String consumerGroup, int queueId) {
+    long watermark = state.getWatermark(consumerGroup, queueId);
+    Subscription subscription = findSubscription(consumerGroup, queueId);
+    if (watermark == 0
+        && subscription != null
+        && subscription.getSelfAssignment().isUnstarted(queueId)) {
+      watermark = QueueDescription.NO_SUBSCRIPTION;
+    }
+    if (watermark == QueueDescription.NO_SUBSCRIPTION
+        && !consumerGroup.isEmpty()
+        && synchronizer
+            .getHorizon()
+            .mayHaveStarted(Objects.requireNonNull(queueTable.findTopic(queueId)), subscription)) {
+      watermark = 0;
+    }
+    QueueIndexStore index = queueTable.getIndexStore();
+    boolean requiresConfirmation =
+        subscription != null && subscription.getSelfAssignment().requiresConfirmation(queueId);
+    return new GetOffsetsResponse(
+        new QueueDescription(
+            queueId, index.getStartOffset(queueId), index.getEndOffset(queueId), watermark),
+        subscription != null && subscription.getSelfAssignment().isReset(queueId),
+        context.recordIds().getRestoreGeneration(),
+        subscription == null
+            ? 0
+            : synchronizer
+                .getHorizon()
+                .getCreationTimeMs(
+                    Objects.requireNonNull(queueTable.findTopic(queueId)), subscription),
+        requiresConfirmation,
+        subscription != null && awaitsHandover(subscription, queueId),
+        queueTable.listOffsetEpochs(queueId),
+        // Below format version 3, a tool's commit at the watermark cannot drop the ranges.
+        subscription != null && (requiresConfirmation || hasFormatVersion3())
+            ? subscription.getProgress().getProgress(directory.getSlot(queueId))
+            : new QueueProgress(0, List.of()),
+        subscription != null && findLock(subscription, queueId) != null);
+  }
+
+  /** An expired lock counts too, because its holder keeps pulling and can renew it. */
+  private boolean awaitsHandover(Subscription subscription, int queueId) {
+    return hasFormatVersion3()
+        && subscription.getSelfAssignment().findLock(queueId, -1) != null
+        && !subscription.getProgress().isHandoverComplete(directory.getSlot(queueId));
+  }
+
+  private boolean hasFormatVersion3() {
+    return context.log().getFormatVersion() >= FormatVersion.V3;
+  }
+
+  private void proposeRequest(
+      Request request, int commandType, Encodable body, long requiredMetadataVersion) {
+    TopicLookup.checkVersion(queueTable, requiredMetadataVersion);
+    context.proposer().proposeRequest(request, commandType, body);
+  }
+
+  /** {@code change} throws if it would exceed a limit on subscriptions, equally on all replicas. */
+  private static boolean applyRequest(Command command, Function<Command, Encodable> change) {
+    try {
+      command.sendResponse(change.apply(command));
+    } catch (PomeloException refusal) {
+      command.sendError(refusal.getErrorCode(), refusal.getMessage());
+    }
+    return true;
+  }
+
+  private Encodable commitOffsets(Command command) {
+    CommitOffsetsRequest request = CommitOffsetsRequest.decode(command.body());
+    List<OffsetCommit> resetCommits = new ArrayList<>();
+    List<Integer> ignoredIndexes = new ArrayList<>();
+    Set<Integer> unverifiedIndexes = Set.copyOf(request.unverifiedIndexes());
+    for (int i = 0; i < request.commits().size(); i++) {
+      OffsetCommit commit = request.commits().get(i);
+      CommitSource source =
+          hasFormatVersion3() && i < request.sources().size() ? request.sources().get(i) : null;
+      int queueId = commit.queueId();
+      Subscription subscription =
+          findAvailableSubscription(request.consumerGroup(), queueId, commit.holderId());
+      if (subscription == null
+          || commit.offset() > queueTable.getIndexStore().getEndOffset(queueId)) {
+        ignoredIndexes.add(i);
+        continue;
+      }
+      long watermark = subscription.getProgress().getWatermark(directory.getSlot(queueId));
+      SelfAssignment assignment = subscription.getSelfAssignment();
+      boolean isAdmitted =
+          (!assignment.isReset(queueId) || followsReset(commit, watermark))
+              && (source == null
+                  || admitSource(
+                      assignment,
+                      commit,
+                      source,
+                      unverifiedIndexes.contains(i),
+                      watermark,
+                      command.timestampMs()));
+      if (isAdmitted) {
+        assignment.markStarted(queueId);
+        storeOffset(subscription, commit, watermark);
+      } else {
+        resetCommits.add(new OffsetCommit(queueId, commit.holderId(), watermark, false, true));
+      }
+    }
+    return new CommitOffsetsResponse(resetCommits, ignoredIndexes);
+  }
+
+  /** Returns whether the client has derived {@code commit} from the queue's present progress. */
+  private static boolean admitSource(
+      SelfAssignment assignment,
+      OffsetCommit commit,
+      CommitSource source,
+      boolean isUnverified,
+      long watermark,
+      long timeMs) {
+    int queueId = commit.queueId();
+    boolean maySeek = commit.allowsRewind() && !commit.isResumption();
+    if (!assignment.requiresConfirmation(queueId)) {
+      // A push consumer that has not started here has its offset from an earlier queue.
+      return !assignment.isUnstarted(queueId)
+          || watermark > 0
+          || commit.offset() == 0
+          || commit.isStart()
+          || maySeek;
+    }
+    Map<Integer, ResetConfirmations> confirmationsByQueueId =
+        assignment.getConfirmationsByQueueId();
+    ResetConfirmations previous =
+        confirmationsByQueueId.getOrDefault(queueId, new ResetConfirmations(timeMs, List.of()));
+    if (maySeek
+        && source.clientId() != CommitOffsetsRequest.NO_HOLDER
+        && timeMs - previous.firstConfirmedMs() > PULL_CONSUMER_CONFIRMATION_MS) {
+      confirmationsByQueueId.remove(queueId);
+      return true;
+    }
+    ResetConfirmations confirmations = previous;
+    if (commit.isStart()) {
+      confirmations = commit.offset() <= watermark ? previous.withStart(source) : null;
+    } else if (!isFromTool(commit)) {
+      confirmations =
+          previous.admitCommit(source, maySeek && !isUnverified && commit.offset() < watermark);
+    }
+    if (confirmations == null) {
+      return false;
+    }
+    confirmationsByQueueId.put(queueId, confirmations);
+    return true;
+  }
+
+  private void storeOffset(Subscription subscription, OffsetCommit commit, long watermark) {
+    int slot = directory.getSlot(commit.queueId());
+    // A tool's commit requests a replay from its offset, even if that equals the watermark.
+    boolean rewindsRanges =
+        hasFormatVersion3()
+            && isFromTool(commit)
+            && !commit.isResumption()
+            && commit.offset() == watermark
+            && !subscription.getProgress().getProgress(slot).ranges().isEmpty();
+    if (rewindsRanges || (commit.allowsRewind() && commit.offset() < watermark)) {
+      subscription.setProgress(slot, new QueueProgress(commit.offset(), List.of()));
+      directory.incrementSubscriptionVersion(subscription.getQueues().getTopicId());
+    } else if (hasFormatVersion3() && commit.offset() > watermark) {
+      // The consumer may be replaying the ranges. Its successor must not skip their remainder.
+      subscription.replaceOffsets(slot, new QueueProgress(commit.offset(), List.of()));
+    } else {
+      subscription.raiseWatermark(slot, commit.offset());
+    }
+  }
+
+  private static boolean isFromTool(OffsetCommit commit) {
+    return commit.allowsRewind() && commit.holderId() == CommitOffsetsRequest.NO_HOLDER;
+  }
+
+  private static boolean followsReset(OffsetCommit commit, long watermark) {
+    return commit.confirmsReset() ? commit.offset() == watermark : isFromTool(commit);
+  }
+
+  private Encodable changeLocks(Command command) {
+    LockQueuesRequest request = LockQueuesRequest.decode(command.body());
+    QueueLock lock = new QueueLock(request.holderId(), request.sequence(), command.position());
+    if (!request.release()) {
+      directory.setLastLockPosition(command.position());
+      scheduleExpiry(command.position());
+    }
+    List<Integer> changedQueueIds = new IntArrayList();
+    for (int queueId : request.queueIds()) {
+      if (request.release()
+          ? releaseLock(request, queueId)
+          : acquireLock(request.consumerGroup(), queueId, lock)) {
+        changedQueueIds.add(queueId);
+      }
+    }
+    if (!hasFormatVersion3()) {
+      return new LockQueuesResponse(changedQueueIds, LockQueuesResponse.NO_VERSION, 0);
+    }
+    for (Successor successor : request.successors()) {
+      if (!request.release()
+          && admitSuccessor(request, successor)
+          && acquireLock(request.consumerGroup(), successor.queueId(), lock)) {
+        changedQueueIds.add(successor.queueId());
+      }
+    }
+    return new LockQueuesResponse(
+        changedQueueIds, directory.getSubscriptionVersion(), command.position());
+  }
+
+  /** Returns whether the predecessors' progress allows the lock, and stores a completion. */
+  private boolean admitSuccessor(LockQueuesRequest request, Successor successor) {
+    int queueId = successor.queueId();
+    Subscription subscription =
+        findAvailableSubscription(request.consumerGroup(), queueId, request.holderId());
+    if (subscription == null) {
+      return false;
+    }
+    SubscriptionId id =
+        new SubscriptionId(request.consumerGroup(), subscription.getQueues().getTopicId());
+    boolean isRenewal =
+        findLock(subscription, queueId) != null
+            && !subscription.getSelfAssignment().isReset(queueId);
+    // During a suspension, a reset may have reached this queue, but not yet its predecessors.
+    if (!isRenewal
+        && state.getSuspensions().stream()
+            .anyMatch(suspension -> suspension.subscription().equals(id))) {
+      return false;
+    }
+    boolean isCurrent =
+        directory.getVersionsByTopicId().getOrDefault(id.topicId(), 0L)
+            <= request.subscriptionVersion();
+    int slot = directory.getSlot(queueId);
+    if (isCurrent && successor.handover() == Handover.COMPLETE) {
+      subscription.getProgress().setHandoverComplete(slot, true);
+    }
+    return switch (successor.handover()) {
+      case UNCHECKED -> subscription.getProgress().isHandoverComplete(slot);
+      case PENDING_KEYS -> isRenewal;
+      case HELD_KEYS, COMPLETE -> isRenewal || isCurrent;
+    };
+  }
+
+  private boolean acquireLock(String consumerGroup, int queueId, QueueLock lock) {
+    Subscription subscription = findAvailableSubscription(consumerGroup, queueId, lock.holderId());
+    if (subscription != null
+        && hasFormatVersion3()
+        && awaitsSuccessorRelease(subscription, queueId)) {
+      return false;
+    }
+    if (subscription != null) {
+      QueueLock previous = findLock(subscription, queueId);
+      // A delayed renewal must not admit a delayed release that a later renewal has overtaken.
+      int sequence =
+          previous != null
+                  && lock.sequence() - previous.sequence() < 0
+                  && context.log().getFormatVersion() >= FormatVersion.V2
+              ? previous.sequence()
+              : lock.sequence();
+      subscription
+          .getSelfAssignment()
+          .setLock(queueId, new QueueLock(lock.holderId(), sequence, lock.renewedPosition()));
+    }
+    return subscription != null;
+  }
+
+  /** The holder of a successor's lock runs its old buffer until it has confirmed the reset. */
+  private boolean awaitsSuccessorRelease(Subscription subscription, int queueId) {
+    SelfAssignment assignment = subscription.getSelfAssignment();
+    if (!assignment.isReset(queueId)) {
+      return false;
+    }
+    TopicMetadata topic = Objects.requireNonNull(queueTable.findTopic(queueId));
+    QueueMetadata queue = topic.findQueue(context.groupId(), queueId);
+    return queue != null
+        && queue.isSealed()
+        && topic.listQueues(context.groupId()).stream()
+            .anyMatch(
+                other ->
+                    other.openedVersion() > queue.openedVersion()
+                        && other.hashRange().findOverlap(queue.hashRange()) != null
+                        && assignment.isReset(other.queueId())
+                        && findLock(subscription, other.queueId()) != null);
+  }
+
+  private boolean releaseLock(LockQueuesRequest request, int queueId) {
+    Subscription subscription = findSubscription(request.consumerGroup(), queueId);
+    if (subscription == null) {
+      return false;
+    }
+    QueueLock lock = findLock(subscription, queueId);
+    if (lock == null || lock.holderId() != request.holderId()) {
+      return false;
+    }
+    boolean followsRenewals =
+        request.isFinal() || lock.renewedPosition() <= request.precedingPosition();
+    if (request.sequence() - lock.sequence() < 0 && !(followsRenewals && hasFormatVersion3())) {
+      return false;
+    }
+    subscription.getSelfAssignment().removeLock(queueId);
+    return true;
+  }
+
+  /**
+   * Returns the queue's subscription, created if necessary, if {@code holderId} may use the queue.
+   */
+  private @Nullable Subscription findAvailableSubscription(
+      String consumerGroup, int queueId, long holderId) {
+    TopicMetadata topic = queueTable.findTopic(queueId);
+    // A subscription that is about to be inherited must not be created with unstarted queues.
+    if (topic == null || queueTable.getSeals().isInheriting(topic.topicId())) {
+      return null;
+    }
+    Subscription subscription = findSubscription(consumerGroup, queueId);
+    if (subscription == null) {
+      subscription = state.addSubscription(new SubscriptionId(consumerGroup, topic.topicId()));
+      for (int slot = 0; slot < subscription.getQueues().getSlotCount(); slot++) {
+        subscription.getSelfAssignment().markUnstarted(subscription.getQueues().getQueueId(slot));
+      }
+    }
+    QueueLock lock = findLock(subscription, queueId);
+    return subscription.getMembers().isEmpty() && (lock == null || lock.holderId() == holderId)
+        ? subscription
+        : null;
+  }
+
+  private @Nullable Subscription findSubscription(String consumerGroup, int queueId) {
+    ConsumerGroup group = directory.findGroup(consumerGroup);
+    return group == null ? null : directory.findSubscription(group, queueId);
+  }
+
+  private @Nullable QueueLock findLock(Subscription subscription, int queueId) {
+    return subscription.getSelfAssignment().findLock(queueId, directory.getExpiredLockPosition());
+  }
+
+  private void scheduleExpiry(long position) {
+    long earliestNanos = context.clock().getMonotonicNanos() + LEASE_NANOS;
+    boolean joinsLastExpiry =
+        !expiries.isEmpty() && expiries.getLast().deadlineNanos() - earliestNanos >= 0;
+    expiries.add(
+        new Expiry(
+            joinsLastExpiry
+                ? expiries.removeLast().deadlineNanos()
+                : earliestNanos + EXPIRY_RESOLUTION_NANOS,
+            position));
+  }
+
+  private boolean applyExpiry(Command command) {
+    long position = command.body().readLong();
+    directory.setExpiredLockPosition(Math.max(position, directory.getExpiredLockPosition()));
+    expiries.removeIf(expiry -> expiry.position() <= position);
+    return true;
+  }
+}

@@ -1,4 +1,0 @@
-package io.pomelo.broker.consumer.group;
-
-/** Names one of a topic's subscriptions, and says whether any consumer reads it. */
-public record SubscriptionSummary(String consumerGroup, boolean hasMembers) {}

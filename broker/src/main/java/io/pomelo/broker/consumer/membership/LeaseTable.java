@@ -1,0 +1,225 @@
+package io.pomelo.broker.consumer.membership;
+
+import io.pomelo.broker.consumer.state.AssignmentListener;
+import io.pomelo.broker.consumer.state.Member;
+import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.consumer.AssignmentChanged;
+import io.pomelo.protocol.consumer.HeartbeatRequest;
+import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Frames;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's leases. They are not replicated: a new leader starts a full lease for every member,
+ * which ends after any lease that an earlier leader could have confirmed.
+ *
+ * <p>The exception is a suspended member, whose lease no leader renews until a later command
+ * resumes it. The suspension states how much of the lease was left at its proposal, which precedes
+ * the time at which any replica applies it. A new leader counts from that time, so elections do not
+ * prolong the lease of a crashed consumer.
+ */
+public final class LeaseTable implements AssignmentListener {
+  /** The leader waits this much longer than the client, for clocks that run at different rates. */
+  public static final int EXPIRY_MARGIN_MS = 200;
+
+  public static final long EXPIRY_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Member.LEASE_MS + EXPIRY_MARGIN_MS);
+  private static final long NODE_EXPIRY_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Member.NODE_LEASE_MS + EXPIRY_MARGIN_MS);
+  private static final long PAUSE_THRESHOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long SILENCE_THRESHOLD_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(2L * HeartbeatRequest.INTERVAL_MS);
+
+  private record Lease(long deadlineNanos, @Nullable ClientConnection connection) {}
+
+  private record Suspension(Member member, long deadlineNanos) {}
+
+  private final Clock clock;
+
+  private final IntSupplier formatVersion;
+
+  /**
+   * By membership id. Each map is in order of deadline, because its leases have the same length.
+   */
+  private final LinkedHashMap<Long, Lease> clientLeases = new LinkedHashMap<>();
+
+  private final LinkedHashMap<Long, Lease> nodeLeases = new LinkedHashMap<>();
+
+  /** The lease deadlines of the members whose suspension this replica has applied. */
+  private final Map<Long, Suspension> suspensions = new LinkedHashMap<>();
+
+  private long lastCheckNanos;
+
+  public LeaseTable(Clock clock, IntSupplier formatVersion) {
+    this.formatVersion = formatVersion;
+    this.clock = clock;
+    lastCheckNanos = clock.getMonotonicNanos();
+  }
+
+  /** Starts or restarts a lease; assignment changes are then announced on {@code connection}. */
+  public void startLease(Member member, @Nullable ClientConnection connection) {
+    // The format version may have risen since the last renewal.
+    clientLeases.remove(member.getMembershipId());
+    selectLeases(member)
+        .putLast(member.getMembershipId(), new Lease(computeDeadlineNanos(member), connection));
+  }
+
+  /** Returns the address from which the member last renewed its lease, or an empty string. */
+  public String getAddress(long membershipId) {
+    ClientConnection connection = findConnection(membershipId);
+    return connection == null ? "" : connection.getRemoteAddress();
+  }
+
+  /** Starts the leases of a new leader. */
+  public void inheritLeases(Collection<Member> members) {
+    lastCheckNanos = clock.getMonotonicNanos();
+    suspensions.values().stream()
+        .sorted(Comparator.comparingLong(suspension -> suspension.deadlineNanos() - lastCheckNanos))
+        .forEach(
+            suspension ->
+                selectLeases(suspension.member())
+                    .put(
+                        suspension.member().getMembershipId(),
+                        new Lease(suspension.deadlineNanos(), null)));
+    for (Member member : members) {
+      if (!suspensions.containsKey(member.getMembershipId())) {
+        startLease(member, null);
+      }
+    }
+  }
+
+  /** Applies a suspension, on every replica. At most a full lease remains. */
+  public void suspendMember(Member member, long remainingNanos) {
+    member.setSuspended(true);
+    long deadlineNanos =
+        clock.getMonotonicNanos() + Math.min(remainingNanos, getExpiryNanos(member));
+    suspensions.putIfAbsent(member.getMembershipId(), new Suspension(member, deadlineNanos));
+  }
+
+  /** Applies a resumption, on every replica. */
+  public void resumeMember(Member member) {
+    member.setSuspended(false);
+    suspensions.remove(member.getMembershipId());
+  }
+
+  /** Returns the time until an existing lease expires; it is negative if that is overdue. */
+  public long getRemainingNanos(long membershipId) {
+    return Objects.requireNonNull(findLease(membershipId)).deadlineNanos()
+        - clock.getMonotonicNanos();
+  }
+
+  /** Lists the leases that began at least two heartbeat intervals ago. */
+  public List<Long> listSilentMembershipIds() {
+    return Stream.concat(
+            streamSilentIds(clientLeases, EXPIRY_NANOS),
+            streamSilentIds(nodeLeases, NODE_EXPIRY_NANOS))
+        .toList();
+  }
+
+  private Stream<Long> streamSilentIds(
+      SequencedMap<Long, Lease> leasesByMembershipId, long expiryNanos) {
+    long maxDeadlineNanos = clock.getMonotonicNanos() - SILENCE_THRESHOLD_NANOS + expiryNanos;
+    return leasesByMembershipId.entrySet().stream()
+        .takeWhile(entry -> maxDeadlineNanos - entry.getValue().deadlineNanos() >= 0)
+        .map(Map.Entry::getKey);
+  }
+
+  /** Lists the leases that were last renewed on {@code connection}. */
+  public List<Long> listMembershipIds(ClientConnection connection) {
+    return Stream.concat(clientLeases.entrySet().stream(), nodeLeases.entrySet().stream())
+        .filter(entry -> Objects.equals(entry.getValue().connection(), connection))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  public void clearLeases() {
+    clientLeases.clear();
+    nodeLeases.clear();
+  }
+
+  /** Removes the leases that have expired, and passes their membership ids to {@code onExpired}. */
+  public void expireLeases(LongConsumer onExpired) {
+    long nowNanos = clock.getMonotonicNanos();
+    long elapsedNanos = nowNanos - lastCheckNanos;
+    lastCheckNanos = nowNanos;
+    expireLeases(clientLeases, EXPIRY_NANOS, elapsedNanos, onExpired);
+    expireLeases(nodeLeases, NODE_EXPIRY_NANOS, elapsedNanos, onExpired);
+  }
+
+  private void expireLeases(
+      SequencedMap<Long, Lease> leasesByMembershipId,
+      long expiryNanos,
+      long elapsedNanos,
+      LongConsumer onExpired) {
+    long nowNanos = lastCheckNanos;
+    if (elapsedNanos > PAUSE_THRESHOLD_NANOS) {
+      // This process was paused, so the members' heartbeats are unread rather than missing.
+      leasesByMembershipId.replaceAll(
+          (_, lease) -> new Lease(nowNanos + expiryNanos, lease.connection()));
+    }
+    while (!leasesByMembershipId.isEmpty()
+        && nowNanos - leasesByMembershipId.firstEntry().getValue().deadlineNanos() >= 0) {
+      onExpired.accept(leasesByMembershipId.pollFirstEntry().getKey());
+    }
+  }
+
+  @Override
+  public void onAssignmentChanged(long membershipId) {
+    ClientConnection connection = findConnection(membershipId);
+    if (connection != null && connection.isWritable()) {
+      connection.send(
+          Frames.encodeFrame(
+              connection.getAllocator(),
+              FrameType.ASSIGNMENT_CHANGED,
+              Frames.NO_REQUEST_ID,
+              new AssignmentChanged(membershipId)));
+    }
+  }
+
+  @Override
+  public void onMembershipEnded(long membershipId) {
+    clientLeases.remove(membershipId);
+    nodeLeases.remove(membershipId);
+    suspensions.remove(membershipId);
+  }
+
+  private @Nullable ClientConnection findConnection(long membershipId) {
+    Lease lease = findLease(membershipId);
+    return lease == null ? null : lease.connection();
+  }
+
+  private @Nullable Lease findLease(long membershipId) {
+    return clientLeases.getOrDefault(membershipId, nodeLeases.get(membershipId));
+  }
+
+  /** A leader of format version 1 may have confirmed a full lease to any member. */
+  private boolean hasNodeLease(Member member) {
+    return member.isRunByNode() && formatVersion.getAsInt() >= FormatVersion.V2;
+  }
+
+  private SequencedMap<Long, Lease> selectLeases(Member member) {
+    return hasNodeLease(member) ? nodeLeases : clientLeases;
+  }
+
+  private long computeDeadlineNanos(Member member) {
+    return clock.getMonotonicNanos() + getExpiryNanos(member);
+  }
+
+  private long getExpiryNanos(Member member) {
+    return hasNodeLease(member) ? NODE_EXPIRY_NANOS : EXPIRY_NANOS;
+  }
+}

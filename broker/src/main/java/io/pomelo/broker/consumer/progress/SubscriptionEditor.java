@@ -1,0 +1,455 @@
+package io.pomelo.broker.consumer.progress;
+
+import io.pomelo.broker.consumer.membership.FailureReports;
+import io.pomelo.broker.consumer.progress.ChangeFence.FencedRequest;
+import io.pomelo.broker.consumer.state.GroupDirectory;
+import io.pomelo.broker.consumer.state.GroupState;
+import io.pomelo.broker.consumer.state.Member;
+import io.pomelo.broker.consumer.state.Subscription;
+import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.CommandType;
+import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
+import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
+import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
+import io.pomelo.protocol.inspection.ResetQueueRequest;
+import io.pomelo.protocol.inspection.SubscriptionHistory;
+import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.BacklogPolicy;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.raft.machine.Proposer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Applies operators' changes to subscriptions. A queue whose progress changes is granted to its
+ * owner again, at a new epoch, which restarts the owner there and invalidates its commits in
+ * flight.
+ */
+public final class SubscriptionEditor {
+
+  private static final int MAX_ACTIVE_SCANS = 16;
+
+  private final Proposer proposer;
+  private final GroupState state;
+  private final GroupDirectory directory;
+  private final FailureReports reports;
+  private final SkippedCalls skippedCalls;
+  private final ChangeFence fence;
+  private int activeScanCount;
+
+  public SubscriptionEditor(
+      Proposer proposer,
+      GroupState state,
+      FailureReports reports,
+      SkippedCalls skippedCalls,
+      ChangeFence fence) {
+    this.fence = fence;
+    this.proposer = proposer;
+    this.state = state;
+    this.reports = reports;
+    this.skippedCalls = skippedCalls;
+    directory = state.getDirectory();
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.registerLeaderHandler(
+        FrameType.GET_FENCING_TOKEN,
+        SubscriptionId::decode,
+        (request, _) -> request.sendResponse(fence.createToken()));
+    dispatcher.registerLeaderHandler(
+        FrameType.CHANGE_PROGRESS,
+        FencedRequest.createDecoder(ChangeProgressRequest::decode),
+        this::handleChange);
+    dispatcher.registerLeaderHandler(
+        FrameType.DELETE_SUBSCRIPTION,
+        FencedRequest.createDecoder(SubscriptionId::decode),
+        this::handleDeletion);
+    dispatcher.registerLeaderHandler(
+        FrameType.RESET_QUEUE,
+        FencedRequest.createDecoder(ResetQueueRequest::decode),
+        this::handleQueueReset);
+    dispatcher.registerCommandHandler(CommandType.REPLACE_PROGRESS, this::applyReplacement);
+    dispatcher.registerCommandHandler(CommandType.CHANGE_PROGRESS, this::applyChange);
+    dispatcher.registerCommandHandler(CommandType.DELETE_SUBSCRIPTION, this::applyDeletion);
+  }
+
+  private void handleDeletion(Request request, FencedRequest<SubscriptionId> fenced) {
+    fence.admitChange(fenced.token(), fenced.body(), ChangeFence.ALL_QUEUES);
+    proposer.proposeRequest(request, CommandType.DELETE_SUBSCRIPTION, fenced.body());
+  }
+
+  private void handleChange(Request request, FencedRequest<ChangeProgressRequest> fenced) {
+    ChangeProgressRequest change = fenced.body();
+    Runnable fenceCheck =
+        fence.admitChange(
+            fenced.token(),
+            change.subscription(),
+            change.offsets().stream().mapToInt(QueueOffset::queueId).toArray());
+    Subscription subscription = directory.findSubscription(change.subscription());
+    if (subscription != null) {
+      computeChanges(subscription, change.action(), change.checkedOffsets(), FormatVersion.CURRENT);
+      // Below format version 3, applying the command would accept an eviction.
+      computeChanges(subscription, change.action(), change.offsets(), FormatVersion.CURRENT);
+    }
+    if (change.action() != Action.REDELIVER || subscription == null) {
+      proposeChange(request, change);
+      return;
+    }
+    // The broker has only the filter's hash, and no record of the filter that accepted a message.
+    if (subscription.getConditionHash() != KeyHash.NO_KEY) {
+      throw new PomeloException(
+          ErrorCode.SUBSCRIPTION_CONFLICT,
+          "consumer group '%s' has an SQL filter, which may skip the message"
+              .formatted(change.subscription().consumerGroup()));
+    }
+    // RecentRedeliveries protects the original only for as long as a running member needs.
+    TopicMetadata topic = state.getQueueTable().findTopicById(change.subscription().topicId());
+    if (topic != null
+        && topic.config().backlogPolicy() == BacklogPolicy.DROP
+        && subscription.getMembers().isEmpty()) {
+      throw new PomeloException(
+          ErrorCode.SUBSCRIPTION_CONFLICT,
+          "topic '%s' has the backlog-policy drop, which may delete the message before its delivery"
+              .formatted(topic.name()));
+    }
+    new RedeliveryCheck(
+            state.getQueueTable(),
+            request,
+            subscription,
+            change.offsets(),
+            () -> {
+              fenceCheck.run();
+              proposeChange(request, change);
+            })
+        .checkRemainingOffsets();
+  }
+
+  private void proposeChange(Request request, ChangeProgressRequest change) {
+    checkLayout(change.subscription(), change.layoutVersion());
+    // An owner that reports the message as blocking learns of its acknowledgement from the next
+    // response. That avoids the duplicates of other keys that a new grant causes.
+    boolean renewsGrants =
+        change.action() != Action.ACKNOWLEDGE
+            || !change.offsets().stream()
+                .allMatch(target -> isReportedByOwner(change.subscription(), target));
+    proposer.proposeRequest(
+        request,
+        CommandType.CHANGE_PROGRESS,
+        body -> change.encode(body.writeBoolean(renewsGrants)));
+  }
+
+  private boolean isReportedByOwner(SubscriptionId id, QueueOffset target) {
+    Subscription subscription = directory.findSubscription(id);
+    Member owner =
+        subscription == null || !containsQueue(subscription, target.queueId())
+            ? null
+            : subscription.getOwnership().findOwner(directory.getSlot(target.queueId()));
+    return owner != null
+        && reports.getFailures(owner, id.topicId()).messages().stream()
+            .anyMatch(
+                message ->
+                    message.queueId() == target.queueId() && message.offset() == target.offset());
+  }
+
+  private boolean applyChange(Command command) {
+    boolean renewsGrants = command.body().readBoolean();
+    ChangeProgressRequest change = ChangeProgressRequest.decode(command.body());
+    Subscription subscription;
+    Map<Integer, QueueProgress> progressBySlot;
+    try {
+      if (state.getFormatVersion() >= FormatVersion.V3) {
+        checkLayout(change.subscription(), change.layoutVersion());
+      }
+      subscription = getSubscription(change.subscription(), change.createsSubscription());
+      progressBySlot =
+          computeChanges(subscription, change.action(), change.offsets(), state.getFormatVersion());
+    } catch (PomeloException refusal) {
+      command.sendError(refusal.getErrorCode(), refusal.getMessage());
+      return true;
+    }
+    if (change.action() != Action.REDELIVER) {
+      change
+          .offsets()
+          .forEach(
+              target ->
+                  trackSkippedCalls(change.subscription(), change.action(), target, renewsGrants));
+    }
+    boolean keepsHandovers =
+        change.action() != Action.RESET && state.getFormatVersion() >= FormatVersion.V3;
+    progressBySlot.forEach(
+        keepsHandovers ? subscription::replaceOffsets : subscription::setProgress);
+    change
+        .offsets()
+        .forEach(target -> subscription.getSelfAssignment().markReset(target.queueId()));
+    if (change.action() != Action.ACKNOWLEDGE) {
+      // An expiry that was computed from the earlier watermarks must not take effect.
+      directory.incrementSubscriptionVersion(change.subscription().topicId());
+    }
+    if (change.action() == Action.REDELIVER) {
+      state.getRedeliveries().recordRedelivery(change.subscription().topicId());
+    }
+    if (change.action() == Action.RESET) {
+      state.getRegistry().recordReset(change.subscription());
+    }
+    if (renewsGrants) {
+      state.renewGrants(subscription, progressBySlot.keySet());
+    }
+    command.sendResponse(Encodable.EMPTY);
+    return true;
+  }
+
+  /**
+   * Call this before the progress changes. The owner of a sealed queue shows that the calls of the
+   * skipped messages have ended by releasing the queue or, if it keeps its grant, by its reports.
+   */
+  private void trackSkippedCalls(
+      SubscriptionId id, Action action, QueueOffset target, boolean renewsGrant) {
+    Subscription subscription = getSubscription(id, /* createsSubscription= */ false);
+    int queueId = target.queueId();
+    int slot = directory.getSlot(queueId);
+    QueueProgress previous = subscription.getProgress().getProgress(slot);
+    boolean skipsMessage =
+        action == Action.RESET
+            ? target.offset() > previous.watermark()
+            : !previous.containsOffset(target.offset());
+    if (!skipsMessage
+        || !state.getQueueTable().getSeals().isSealed(queueId)
+        || subscription.getOwnership().findOwner(slot) == null) {
+      return;
+    }
+    // Below format version 3, applying the command must revoke nothing, so only the timeout
+    // remains.
+    boolean revokesQueue = renewsGrant && state.getFormatVersion() >= FormatVersion.V3;
+    if (revokesQueue) {
+      subscription.getOwnership().revokeQueue(slot);
+    }
+    skippedCalls.addSkip(
+        id.consumerGroup(),
+        queueId,
+        action == Action.RESET
+            ? current -> previous.truncateAt(current.watermark())
+            : current -> current.withoutOffsets(new TreeSet<>(List.of(target.offset()))),
+        renewsGrant
+            ? () -> !revokesQueue || isRevoked(id, queueId)
+            : () -> isReportedByOwner(id, target));
+  }
+
+  private boolean isRevoked(SubscriptionId id, int queueId) {
+    Subscription subscription = directory.findSubscription(id);
+    return subscription != null
+        && containsQueue(subscription, queueId)
+        && subscription.getOwnership().isRevoked(directory.getSlot(queueId));
+  }
+
+  private void handleQueueReset(Request request, FencedRequest<ResetQueueRequest> fenced) {
+    ResetQueueRequest reset = fenced.body();
+    state.checkFormatVersion(FrameType.RESET_QUEUE, FormatVersion.V3);
+    TopicMetadata topic = state.getQueueTable().findTopic(reset.start().queueId());
+    if (topic == null || topic.topicId() != reset.subscription().topicId()) {
+      throw newForeignQueueException(reset.start().queueId());
+    }
+    checkOffsetRange(Action.RESET, reset.start());
+    if (activeScanCount == MAX_ACTIVE_SCANS) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED,
+          "the leader has reached the limit of " + MAX_ACTIVE_SCANS + " concurrent queue resets");
+    }
+    Runnable fenceCheck =
+        fence.admitChange(fenced.token(), reset.subscription(), reset.start().queueId());
+    activeScanCount++;
+    new KeyReplayScan(
+            state.getIndexStore(),
+            reset.start(),
+            reset.replayedKeys(),
+            progress -> {
+              activeScanCount--;
+              if (reset.isDryRun()) {
+                request.sendResponse(body -> Wire.writeVarLong(body, progress.getEndOffset()));
+                return;
+              }
+              ProgressReplacement replacement =
+                  new ProgressReplacement(
+                      reset.subscription(),
+                      reset.start(),
+                      progress,
+                      /* isReset= */ true,
+                      reset.layoutVersion());
+              request.runOrRefuse(
+                  () -> {
+                    fenceCheck.run();
+                    proposer.proposeRequest(request, CommandType.REPLACE_PROGRESS, replacement);
+                  });
+            },
+            failure -> {
+              activeScanCount--;
+              request.sendError(ErrorCode.STORAGE_FAILURE, String.valueOf(failure.getMessage()));
+            })
+        .startScan();
+  }
+
+  private boolean applyReplacement(Command command) {
+    ProgressReplacement replacement = ProgressReplacement.decode(command.body());
+    SubscriptionId id = replacement.subscription();
+    QueueOffset start = replacement.start();
+    if (!replacement.isReset()
+        && state.getWatermark(id.consumerGroup(), start.queueId()) != start.offset()) {
+      return true;
+    }
+    Subscription subscription;
+    try {
+      checkLayout(id, replacement.layoutVersion());
+      subscription = getSubscription(id, /* createsSubscription= */ replacement.isReset());
+      checkOffset(subscription, Action.RESET, start);
+    } catch (PomeloException refusal) {
+      command.sendError(refusal.getErrorCode(), refusal.getMessage());
+      return true;
+    }
+    int slot = directory.getSlot(start.queueId());
+    QueueProgress progress = replacement.progress();
+    trackSkippedCalls(id, Action.RESET, start, /* renewsGrant= */ true);
+    subscription.setProgress(slot, new QueueProgress(progress.watermark(), List.of()));
+    // The merge keeps the lowest ranges for which the consumer group has memory.
+    subscription.mergeProgress(slot, progress.watermark(), progress.ranges(), FormatVersion.V3);
+    directory.incrementSubscriptionVersion(id.topicId());
+    if (replacement.isReset()) {
+      subscription.getSelfAssignment().markReset(start.queueId());
+      state.getRegistry().recordReset(id);
+    }
+    state.renewGrants(subscription, List.of(slot));
+    command.sendResponse(Encodable.EMPTY);
+    return true;
+  }
+
+  private Subscription getSubscription(SubscriptionId id, boolean createsSubscription) {
+    Subscription subscription = directory.findSubscription(id);
+    if (subscription == null && !createsSubscription) {
+      throw new PomeloException(
+          ErrorCode.SUBSCRIPTION_NOT_FOUND,
+          "consumer group '%s' has no subscription to the topic with id %d"
+              .formatted(id.consumerGroup(), id.topicId()));
+    }
+    return subscription == null
+        ? state.addSubscription(id, SubscriptionHistory.Start.EARLIEST)
+        : subscription;
+  }
+
+  /** A sender that does not know a successor neither suspends it nor moves it back. */
+  private void checkLayout(SubscriptionId id, long layoutVersion) {
+    TopicMetadata topic = state.getQueueTable().findTopicById(id.topicId());
+    if (topic != null && topic.hasQueueOpenedAfter(layoutVersion)) {
+      throw new PomeloException(
+          ErrorCode.QUEUE_SEALED,
+          "topic '%s' was split or moved after layout version %d"
+              .formatted(topic.name(), layoutVersion));
+    }
+  }
+
+  private boolean containsQueue(Subscription subscription, int queueId) {
+    return subscription.getQueues().equals(directory.findTopicOfQueue(queueId));
+  }
+
+  private void checkOffset(Subscription subscription, Action action, QueueOffset target) {
+    if (!containsQueue(subscription, target.queueId())) {
+      throw newForeignQueueException(target.queueId());
+    }
+    checkOffsetRange(action, target);
+  }
+
+  private static PomeloException newForeignQueueException(int queueId) {
+    return new PomeloException(
+        ErrorCode.INVALID_ARGUMENT, "queue id " + queueId + " does not belong to the subscription");
+  }
+
+  private void checkOffsetRange(Action action, QueueOffset target) {
+    long maxOffset =
+        state.getIndexStore().getEndOffset(target.queueId()) - (action == Action.RESET ? 0 : 1);
+    if (target.offset() < 0 || target.offset() > maxOffset) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "offset %d of queue id %d is not between 0 and %d"
+              .formatted(target.offset(), target.queueId(), maxOffset));
+    }
+  }
+
+  /** Returns the new progress by slot, or throws the {@link PomeloException} that refuses it. */
+  private Map<Integer, QueueProgress> computeChanges(
+      Subscription subscription, Action action, List<QueueOffset> targets, int formatVersion) {
+    Map<Integer, NavigableSet<Long>> offsetsBySlot = new TreeMap<>();
+    for (QueueOffset target : targets) {
+      checkOffset(subscription, action, target);
+      offsetsBySlot
+          .computeIfAbsent(directory.getSlot(target.queueId()), _ -> new TreeSet<>())
+          .add(target.offset());
+    }
+    Map<Integer, QueueProgress> progressBySlot = new LinkedHashMap<>();
+    offsetsBySlot.forEach(
+        (slot, offsets) ->
+            progressBySlot.put(
+                slot, computeProgress(subscription, slot, action, offsets, formatVersion)));
+    return progressBySlot;
+  }
+
+  private static QueueProgress computeProgress(
+      Subscription subscription,
+      int slot,
+      Action action,
+      NavigableSet<Long> offsets,
+      int formatVersion) {
+    if (action == Action.RESET) {
+      return new QueueProgress(offsets.first(), List.of());
+    }
+    QueueProgress stored = subscription.getProgress().getProgress(slot);
+    QueueProgress changed =
+        action == Action.ACKNOWLEDGE ? stored.withOffsets(offsets) : stored.withoutOffsets(offsets);
+    // At the limit, the highest ranges are dropped, which would undo acknowledgements.
+    boolean fitsQueue =
+        action == Action.ACKNOWLEDGE
+            ? changed.containsOffset(offsets.last())
+                && (formatVersion < FormatVersion.V3
+                    || changed.getEndOffset() >= stored.getEndOffset())
+            : changed.ranges().size() < QueueProgress.MAX_RANGE_COUNT;
+    boolean fitsGroup =
+        changed.ranges().size() <= stored.ranges().size()
+            || subscription.getGroup().getFreeRangeCount() >= ChangeProgressRequest.MAX_OFFSETS;
+    if (!fitsQueue || !fitsGroup) {
+      throw new PomeloException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the progress has no space for another acknowledged range at offset %d; resolve the queue's message at offset %d first"
+              .formatted(offsets.last(), stored.watermark()));
+    }
+    return changed;
+  }
+
+  private boolean applyDeletion(Command command) {
+    SubscriptionId id = SubscriptionId.decode(command.body());
+    Subscription subscription = directory.findSubscription(id);
+    if (subscription != null && !subscription.getMembers().isEmpty()) {
+      command.sendError(
+          ErrorCode.SUBSCRIPTION_CONFLICT,
+          "consumer group '%s' still has %d members; stop them first"
+              .formatted(id.consumerGroup(), subscription.getMembers().size()));
+      return true;
+    }
+    state.removeSubscription(id);
+    // Also without a subscription, because a copy from another broker group may be under way.
+    if (state.getQueueTable().findTopicById(id.topicId()) != null) {
+      state.getRegistry().recordDeletion(id);
+    }
+    command.sendResponse(Encodable.EMPTY);
+    return true;
+  }
+}

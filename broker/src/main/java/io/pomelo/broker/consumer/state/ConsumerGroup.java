@@ -1,0 +1,90 @@
+package io.pomelo.broker.consumer.state;
+
+import io.pomelo.broker.core.MemoryLedger;
+import io.pomelo.protocol.memory.MemoryUse;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A consumer group. It exists while it has a member or a subscription. */
+public final class ConsumerGroup {
+  /** Bounds the group's memory, and the size of an assignment that carries all its ranges. */
+  static final int MAX_RANGE_COUNT = 1 << 18;
+
+  private final String name;
+  private final MemoryLedger ledger;
+  private final Int2ObjectHashMap<Subscription> subscriptionsByTopicId = new Int2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Member> membersByMemberId = new Long2ObjectHashMap<>();
+  private int rangeCount;
+
+  public ConsumerGroup(String name, MemoryLedger ledger) {
+    this.ledger = ledger;
+    this.name = name;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  MemoryLedger getLedger() {
+    return ledger;
+  }
+
+  boolean isEmpty() {
+    return subscriptionsByTopicId.isEmpty() && membersByMemberId.isEmpty();
+  }
+
+  public @Nullable Subscription findSubscription(int topicId) {
+    return subscriptionsByTopicId.get(topicId);
+  }
+
+  void addSubscription(Subscription subscription) {
+    subscriptionsByTopicId.put(subscription.getQueues().getTopicId(), subscription);
+    addRangeCount(subscription.getProgress().getRangeCount());
+    subscription.setAccounted(true);
+  }
+
+  void removeSubscription(Subscription subscription) {
+    subscriptionsByTopicId.remove(subscription.getQueues().getTopicId());
+    addRangeCount(-subscription.getProgress().getRangeCount());
+    subscription.setAccounted(false);
+  }
+
+  public @Nullable Member findMember(long memberId) {
+    return membersByMemberId.get(memberId);
+  }
+
+  int getMemberCount() {
+    return membersByMemberId.size();
+  }
+
+  void addMember(Member member) {
+    membersByMemberId.put(member.getMemberId(), member);
+    ledger.addBytes(MemoryUse.MEMBERS, ConsumerMemory.MEMBER_BYTES);
+  }
+
+  void removeMember(Member member) {
+    membersByMemberId.remove(member.getMemberId());
+    ledger.addBytes(MemoryUse.MEMBERS, -ConsumerMemory.MEMBER_BYTES);
+  }
+
+  /** Returns how many ranges an operator may add. */
+  public int getFreeRangeCount() {
+    return (int)
+        Math.min(
+            MAX_RANGE_COUNT - rangeCount,
+            ledger.getFreeBytes(MemoryUse.ACKNOWLEDGED_RANGES) / ConsumerMemory.RANGE_BYTES);
+  }
+
+  /** Returns how many ranges a commit may add. */
+  int getAllowedRangeCount() {
+    return (int)
+        Math.min(
+            MAX_RANGE_COUNT - rangeCount, ConsumerMemory.countAllowedRanges(ledger, rangeCount));
+  }
+
+  void addRangeCount(int difference) {
+    rangeCount += difference;
+    ledger.addBytes(MemoryUse.ACKNOWLEDGED_RANGES, (long) difference * ConsumerMemory.RANGE_BYTES);
+  }
+}

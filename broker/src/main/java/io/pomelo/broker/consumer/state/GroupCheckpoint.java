@@ -1,0 +1,211 @@
+package io.pomelo.broker.consumer.state;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+
+/**
+ * The checkpoint section of a {@link GroupDirectory}. The replica thread only copies watermarks;
+ * the per-queue encoding runs on the background executor.
+ */
+final class GroupCheckpoint {
+  private static final String SECTION_NAME = "consumer-groups";
+  private static final String VERSIONS_SECTION_NAME = "subscription-versions";
+  private static final String LEAVING_SECTION_NAME = "leaving-members";
+  private static final String CONFIRMATIONS_SECTION_NAME = "reset-confirmations";
+  private static final int FORMAT_VERSION = 1;
+
+  private GroupCheckpoint() {}
+
+  static void captureDirectory(GroupDirectory directory, CheckpointBuilder builder) {
+    long lastMembershipId = directory.getLastMembershipId();
+    long subscriptionVersion = directory.getSubscriptionVersion();
+    long lastLockPosition = directory.getLastLockPosition();
+    long expiredLockPosition = directory.getExpiredLockPosition();
+    List<Encodable> members =
+        directory.getMembers().stream().map(GroupCheckpoint::copyMember).toList();
+    List<Encodable> subscriptions =
+        directory.listSubscriptions().stream().map(GroupCheckpoint::copySubscription).toList();
+    builder.addSection(
+        SECTION_NAME,
+        _ -> {
+          ByteBuf section = Unpooled.buffer();
+          section
+              .writeByte(FORMAT_VERSION)
+              .writeLong(lastMembershipId)
+              .writeLong(subscriptionVersion);
+          Wire.writeList(section, members);
+          Wire.writeList(section, subscriptions);
+          return section.writeLong(lastLockPosition).writeLong(expiredLockPosition);
+        });
+  }
+
+  static void captureTopicVersions(GroupDirectory directory, CheckpointBuilder builder) {
+    Map<Integer, Long> versions = new TreeMap<>(directory.getVersionsByTopicId());
+    builder.addSnapshotSection(
+        VERSIONS_SECTION_NAME,
+        target ->
+            Wire.writeList(
+                target,
+                versions.entrySet(),
+                (buffer, entry) -> buffer.writeInt(entry.getKey()).writeLong(entry.getValue())));
+  }
+
+  static void captureLeavingMembers(GroupDirectory directory, CheckpointBuilder builder) {
+    List<Long> membershipIds =
+        directory.getMembers().stream()
+            .filter(Member::isLeaving)
+            .map(Member::getMembershipId)
+            .toList();
+    if (!membershipIds.isEmpty()) {
+      builder.addSnapshotSection(
+          LEAVING_SECTION_NAME,
+          target -> Wire.writeList(target, membershipIds, Wire::writeVarLong));
+    }
+  }
+
+  static void captureConfirmations(GroupDirectory directory, CheckpointBuilder builder) {
+    List<Encodable> entries = new ArrayList<>();
+    for (Subscription subscription : directory.listSubscriptions()) {
+      SubscriptionId id =
+          new SubscriptionId(
+              subscription.getGroup().getName(), subscription.getQueues().getTopicId());
+      subscription
+          .getSelfAssignment()
+          .getConfirmationsByQueueId()
+          .forEach(
+              (queueId, confirmations) ->
+                  entries.add(
+                      target -> {
+                        id.encode(target);
+                        confirmations.encode(target.writeInt(queueId));
+                      }));
+    }
+    if (!entries.isEmpty()) {
+      builder.addSnapshotSection(
+          CONFIRMATIONS_SECTION_NAME, target -> Wire.writeList(target, entries));
+    }
+  }
+
+  /** Restores the directory; {@code queueTable} must come from the same checkpoint. */
+  static GroupDirectory restoreDirectory(
+      Checkpoint checkpoint, QueueTable queueTable, int brokerGroupId) {
+    ByteBuf section = checkpoint.getSection(SECTION_NAME);
+    if (section == null) {
+      return new GroupDirectory(queueTable, brokerGroupId, 0, 0);
+    }
+    int version = section.readUnsignedByte();
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "checkpoint section '%s' has format version %d; expected %d"
+              .formatted(SECTION_NAME, version, FORMAT_VERSION));
+    }
+    GroupDirectory directory =
+        new GroupDirectory(queueTable, brokerGroupId, section.readLong(), section.readLong());
+    for (int remaining = Wire.readCount(section); remaining > 0; remaining--) {
+      restoreMember(section, directory);
+    }
+    for (int remaining = Wire.readCount(section); remaining > 0; remaining--) {
+      restoreSubscription(section, directory);
+    }
+    directory.setLastLockPosition(section.readLong());
+    directory.setExpiredLockPosition(section.readLong());
+    ByteBuf versions = checkpoint.getSection(VERSIONS_SECTION_NAME);
+    if (versions != null) {
+      for (int remaining = Wire.readCount(versions); remaining > 0; remaining--) {
+        directory.getVersionsByTopicId().put(versions.readInt(), versions.readLong());
+      }
+    }
+    ByteBuf leavingMembers = checkpoint.getSection(LEAVING_SECTION_NAME);
+    if (leavingMembers != null) {
+      for (long membershipId : Wire.readList(leavingMembers, Wire::readVarLong)) {
+        Objects.requireNonNull(directory.findMember(membershipId)).markLeaving();
+      }
+    }
+    ByteBuf confirmations = checkpoint.getSection(CONFIRMATIONS_SECTION_NAME);
+    if (confirmations != null) {
+      for (int remaining = Wire.readCount(confirmations); remaining > 0; remaining--) {
+        Objects.requireNonNull(directory.findSubscription(SubscriptionId.decode(confirmations)))
+            .getSelfAssignment()
+            .getConfirmationsByQueueId()
+            .put(confirmations.readInt(), ResetConfirmations.decode(confirmations));
+      }
+    }
+    return directory;
+  }
+
+  private static Encodable copyMember(Member member) {
+    int version = member.getVersion();
+    boolean isSuspended = member.isSuspended();
+    List<Integer> deletedTopicIds = List.copyOf(member.getDeletedTopicIds());
+    return target -> {
+      target.writeLong(member.getMembershipId()).writeLong(member.getMemberId());
+      Wire.writeString(target, member.getGroup().getName());
+      Wire.writeVarInt(target, version);
+      Wire.writeList(target, deletedTopicIds, Wire::writeVarInt);
+      target.writeBoolean(isSuspended);
+    };
+  }
+
+  private static void restoreMember(ByteBuf source, GroupDirectory directory) {
+    Member member =
+        new Member(
+            source.readLong(),
+            source.readLong(),
+            directory.getOrAddGroup(Wire.readString(source)),
+            Wire.readVarInt(source));
+    member.getDeletedTopicIds().addAll(Wire.readList(source, Wire::readVarInt));
+    member.setSuspended(source.readBoolean());
+    directory.addMember(member);
+  }
+
+  private static Encodable copySubscription(Subscription subscription) {
+    ProgressTable progress = subscription.getProgress().createCopy();
+    OwnershipTable ownership = subscription.getOwnership().createCopy();
+    TagFilter tagFilter = subscription.getTagFilter();
+    long conditionHash = subscription.getConditionHash();
+    SelfAssignment selfAssignment = new SelfAssignment(subscription.getSelfAssignment());
+    List<Member> members = subscription.getMembers();
+    return target -> {
+      Wire.writeString(target, subscription.getGroup().getName());
+      Wire.writeVarInt(target, subscription.getQueues().getTopicId());
+      progress.encode(target);
+      ownership.encode(target);
+      Wire.writeList(target, tagFilter.getTags(), Wire::writeString);
+      Wire.writeVarLong(target, conditionHash);
+      selfAssignment.encode(target);
+      Wire.writeList(
+          target, members.stream().map(Member::getMembershipId).toList(), Wire::writeVarLong);
+    };
+  }
+
+  private static void restoreSubscription(ByteBuf source, GroupDirectory directory) {
+    LongFunction<Member> membersById = id -> Objects.requireNonNull(directory.findMember(id));
+    ConsumerGroup group = directory.getOrAddGroup(Wire.readString(source));
+    TopicQueues queues = directory.getOrAddTopic(Wire.readVarInt(source));
+    Subscription subscription =
+        new Subscription(
+            group,
+            queues,
+            ProgressTable.decode(source, queues.getSlotCount()),
+            OwnershipTable.decode(source, queues.getSlotCount(), membersById));
+    subscription.setFilters(
+        TagFilter.of(Wire.readList(source, Wire::readString)), Wire.readVarLong(source));
+    subscription.getSelfAssignment().restoreState(source);
+    for (long membershipId : Wire.readList(source, Wire::readVarLong)) {
+      subscription.addMember(membersById.apply(membershipId));
+    }
+    directory.addSubscription(subscription);
+  }
+}

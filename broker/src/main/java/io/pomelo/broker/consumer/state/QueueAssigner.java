@@ -1,0 +1,113 @@
+package io.pomelo.broker.consumer.state;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Divides each subscription's queues among its members. It runs during apply, so its decisions are
+ * part of the log format: another algorithm needs new command types.
+ *
+ * <p>A topic's queues, in broker group order, are counted off round-robin over the members, in
+ * member id order. That gives each member a quota in each broker group, and totals that differ by
+ * at most one across the cluster, without communication between groups. A member keeps its queues
+ * up to its quota. The excess is revoked, and granted to another member only after its release.
+ * Open and sealed queues are divided separately, because only the open ones carry new traffic.
+ */
+public final class QueueAssigner {
+  private final Set<Member> changedMembers = new LinkedHashSet<>();
+  private final Predicate<Subscription> isWithheld;
+
+  /** No queue of a subscription is granted while it {@code isWithheld}. */
+  public QueueAssigner(Predicate<Subscription> isWithheld) {
+    this.isWithheld = isWithheld;
+  }
+
+  /** Increments the member's version, at most once until {@link #takeChangedMembers}. */
+  void markChanged(Member member) {
+    if (changedMembers.add(member)) {
+      member.incrementVersion();
+    }
+  }
+
+  List<Member> takeChangedMembers() {
+    List<Member> members = List.copyOf(changedMembers);
+    changedMembers.clear();
+    return members;
+  }
+
+  public void rebalanceQueues(Subscription subscription) {
+    List<Member> members = subscription.getMembers();
+    int[] stayingRanks =
+        IntStream.range(0, members.size()).filter(rank -> !members.get(rank).isLeaving()).toArray();
+    if (stayingRanks.length == 0 || isWithheld.test(subscription)) {
+      return;
+    }
+    for (TopicQueues.SlotSet slotSet : subscription.getQueues().listSlotSets()) {
+      int[] freeQuotas =
+          computeQuotas(
+              subscription.getQueues().getTopicId(), slotSet, members.size(), stayingRanks);
+      revokeExcessQueues(subscription, slotSet.getSlots(), freeQuotas);
+      grantUnownedQueues(subscription, slotSet.getSlots(), freeQuotas);
+    }
+  }
+
+  void revokeAllQueues(Subscription subscription) {
+    revokeExcessQueues(
+        subscription,
+        IntStream.range(0, subscription.getQueues().getSlotCount()).toArray(),
+        new int[subscription.getMembers().size()]);
+  }
+
+  private static int[] computeQuotas(
+      int topicId, TopicQueues.SlotSet slotSet, int memberCount, int[] stayingRanks) {
+    int slotCount = slotSet.getSlots().length;
+    int[] quotas = new int[memberCount];
+    for (int rank : stayingRanks) {
+      quotas[rank] = slotCount / stayingRanks.length;
+    }
+    // Adding the topic id gives the remainders of different topics to different members.
+    long firstRank = (long) topicId + slotSet.getPrecedingQueueCount();
+    for (int i = 0; i < slotCount % stayingRanks.length; i++) {
+      quotas[stayingRanks[Math.floorMod(firstRank + i, stayingRanks.length)]]++;
+    }
+    return quotas;
+  }
+
+  /** Subtracts the queues that members keep from {@code freeQuotas}, and revokes the others. */
+  private void revokeExcessQueues(Subscription subscription, int[] slots, int[] freeQuotas) {
+    OwnershipTable ownership = subscription.getOwnership();
+    for (int slot : slots) {
+      Member owner = ownership.findOwner(slot);
+      if (owner == null || ownership.isRevoked(slot)) {
+        continue;
+      }
+      int rank = subscription.findRank(owner);
+      if (freeQuotas[rank] > 0) {
+        freeQuotas[rank]--;
+      } else {
+        markChanged(owner);
+        ownership.revokeQueue(slot);
+      }
+    }
+  }
+
+  private void grantUnownedQueues(Subscription subscription, int[] slots, int[] freeQuotas) {
+    OwnershipTable ownership = subscription.getOwnership();
+    // The free quotas add up to the unowned and revoked queues, so the rank stays in bounds.
+    int rank = 0;
+    for (int slot : slots) {
+      if (ownership.findOwner(slot) == null) {
+        while (freeQuotas[rank] == 0) {
+          rank++;
+        }
+        freeQuotas[rank]--;
+        Member member = subscription.getMembers().get(rank);
+        markChanged(member);
+        ownership.grantQueue(slot, member, member.getVersion());
+      }
+    }
+  }
+}

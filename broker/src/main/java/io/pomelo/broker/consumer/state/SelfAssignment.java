@@ -1,0 +1,132 @@
+package io.pomelo.broker.consumer.state;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** A subscription's state for consumers that divide its queues among themselves, by queue id. */
+public final class SelfAssignment implements Encodable {
+  /** A lock that the command at {@code renewedPosition} has acquired or renewed. */
+  public record QueueLock(long holderId, int sequence, long renewedPosition) {}
+
+  private final Int2ObjectHashMap<QueueLock> locksByQueueId;
+
+  /** The queues in which no consumer has chosen a start offset yet. Their watermark is 0. */
+  private final IntHashSet unstartedQueueIds = new IntHashSet();
+
+  /**
+   * The queues whose progress an operator has changed, and in which no consumer has started since.
+   */
+  private final IntHashSet resetQueueIds = new IntHashSet();
+
+  /** Empty below format version 3. It has its own checkpoint section, and is not copied. */
+  private final Map<Integer, ResetConfirmations> confirmationsByQueueId = new TreeMap<>();
+
+  /** The consumers that are connected to this node. It is neither replicated nor checkpointed. */
+  private int memberCount;
+
+  SelfAssignment() {
+    locksByQueueId = new Int2ObjectHashMap<>();
+  }
+
+  SelfAssignment(SelfAssignment original) {
+    locksByQueueId = new Int2ObjectHashMap<>(original.locksByQueueId);
+    unstartedQueueIds.addAll(original.unstartedQueueIds);
+    resetQueueIds.addAll(original.resetQueueIds);
+  }
+
+  void restoreState(ByteBuf source) {
+    for (int queueId : Wire.readList(source, Wire::readVarInt)) {
+      locksByQueueId.put(
+          queueId, new QueueLock(source.readLong(), source.readInt(), source.readLong()));
+    }
+    unstartedQueueIds.addAll(Wire.readList(source, Wire::readVarInt));
+    resetQueueIds.addAll(Wire.readList(source, Wire::readVarInt));
+  }
+
+  /** Sorts the queues, so that equal states have equal checkpoints. */
+  @Override
+  public void encode(ByteBuf target) {
+    Set<Integer> lockedQueueIds = new TreeSet<>(locksByQueueId.keySet());
+    Wire.writeList(target, lockedQueueIds, Wire::writeVarInt);
+    for (int queueId : lockedQueueIds) {
+      QueueLock lock = Objects.requireNonNull(locksByQueueId.get(queueId));
+      target.writeLong(lock.holderId()).writeInt(lock.sequence()).writeLong(lock.renewedPosition());
+    }
+    Wire.writeList(target, new TreeSet<>(unstartedQueueIds), Wire::writeVarInt);
+    Wire.writeList(target, new TreeSet<>(resetQueueIds), Wire::writeVarInt);
+  }
+
+  /** Returns the queue's lock, unless it was last renewed at or below {@code expiredPosition}. */
+  public @Nullable QueueLock findLock(int queueId, long expiredPosition) {
+    QueueLock lock = locksByQueueId.get(queueId);
+    return lock != null && lock.renewedPosition() > expiredPosition ? lock : null;
+  }
+
+  public boolean hasLocks(long expiredPosition) {
+    return locksByQueueId.values().stream()
+        .anyMatch(lock -> lock.renewedPosition() > expiredPosition);
+  }
+
+  public void setLock(int queueId, QueueLock lock) {
+    locksByQueueId.put(queueId, lock);
+  }
+
+  public void removeLock(int queueId) {
+    locksByQueueId.remove(queueId);
+  }
+
+  public int getMemberCount() {
+    return memberCount;
+  }
+
+  public void setMemberCount(int memberCount) {
+    this.memberCount = memberCount;
+  }
+
+  void removeQueue(int queueId) {
+    removeLock(queueId);
+    markStarted(queueId);
+    confirmationsByQueueId.remove(queueId);
+  }
+
+  /** Returns the mutable map, which has no queue that {@linkplain #isReset is reset}. */
+  public Map<Integer, ResetConfirmations> getConfirmationsByQueueId() {
+    return confirmationsByQueueId;
+  }
+
+  public boolean requiresConfirmation(int queueId) {
+    return isReset(queueId) || confirmationsByQueueId.containsKey(queueId);
+  }
+
+  public boolean isUnstarted(int queueId) {
+    return unstartedQueueIds.contains(queueId);
+  }
+
+  public boolean isReset(int queueId) {
+    return resetQueueIds.contains(queueId);
+  }
+
+  public void markUnstarted(int queueId) {
+    unstartedQueueIds.add(queueId);
+  }
+
+  public void markReset(int queueId) {
+    unstartedQueueIds.remove(queueId);
+    resetQueueIds.add(queueId);
+    confirmationsByQueueId.remove(queueId);
+  }
+
+  public void markStarted(int queueId) {
+    unstartedQueueIds.remove(queueId);
+    resetQueueIds.remove(queueId);
+  }
+}

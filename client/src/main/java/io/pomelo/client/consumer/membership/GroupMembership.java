@@ -1,0 +1,224 @@
+package io.pomelo.client.consumer.membership;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.Callback;
+import io.pomelo.client.cluster.LeaderChannel;
+import io.pomelo.client.consumer.context.ConsumerContext;
+import io.pomelo.client.consumer.dispatch.HandlerDispatcher;
+import io.pomelo.client.consumer.fetch.ReplicaSelector;
+import io.pomelo.client.consumer.fetch.StreamReceiver;
+import io.pomelo.client.consumer.options.SubscribedTopic;
+import io.pomelo.client.consumer.queue.OwnedQueue;
+import io.pomelo.client.consumer.queue.OwnedQueues;
+import io.pomelo.client.consumer.source.SourceSet;
+import io.pomelo.client.consumer.source.TopicSet;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.AssignmentUpdate;
+import io.pomelo.protocol.consumer.HeartbeatRequest;
+import io.pomelo.protocol.consumer.LeaveGroupRequest;
+import io.pomelo.protocol.consumer.QueueGrant;
+import io.pomelo.protocol.consumer.StreamClosed;
+import io.pomelo.protocol.frame.FrameType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One membership in one broker group, from a successful join until it ends or is left. */
+final class GroupMembership {
+  private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(2);
+
+  private final ConsumerContext context;
+  private final LeaderChannel leader;
+  private final SourceSet sourceSet;
+  private final TopicSet topics;
+  private final OwnedQueues queues;
+  private final HandlerDispatcher dispatcher;
+  private final long membershipId;
+  private final StreamReceiver stream;
+  private final ProgressCommitter committer;
+  private final QueueReleaser releaser;
+  private final MembershipHandovers handovers;
+  private final FailureReporter failureReporter;
+  private @Nullable ClosingQueues closingQueues;
+  private @Nullable EarlyRelease earlyRelease;
+  private int version;
+
+  GroupMembership(
+      ConsumerContext context,
+      SourceSet sourceSet,
+      TopicSet topics,
+      OwnedQueues queues,
+      HandlerDispatcher dispatcher,
+      ReplicaSelector replicas,
+      long membershipId) {
+    this.context = context;
+    this.leader = context.cluster().getGroupLeader(queues.getGroupId());
+    this.queues = queues;
+    this.dispatcher = dispatcher;
+    this.membershipId = membershipId;
+    this.stream =
+        new StreamReceiver(context, replicas, queues, dispatcher.getBudget(), membershipId);
+    this.committer = new ProgressCommitter(context, leader, queues, membershipId);
+    this.releaser = new QueueReleaser(context, queues, dispatcher, committer);
+    this.topics = topics;
+    this.sourceSet = sourceSet;
+    this.handovers = new MembershipHandovers(context, queues, topics, stream, committer);
+    this.failureReporter =
+        new FailureReporter(context, leader, dispatcher.getBlockedKeys(), membershipId);
+  }
+
+  long getMembershipId() {
+    return membershipId;
+  }
+
+  StreamReceiver getStream() {
+    return stream;
+  }
+
+  HeartbeatRequest createHeartbeat() {
+    return new HeartbeatRequest(membershipId, version);
+  }
+
+  void poll() {
+    stream.poll();
+    handovers.poll(membershipId, version);
+    releaser.poll();
+    if (closingQueues != null) {
+      closingQueues.poll();
+    }
+    if (earlyRelease != null) {
+      earlyRelease.poll();
+    }
+    committer.poll();
+    failureReporter.poll();
+    List<OwnedQueue> repositionedQueues = queues.takeRepositionedQueues();
+    if (!repositionedQueues.isEmpty()) {
+      stream.updateQueues(
+          repositionedQueues.stream().map(OwnedQueue::getQueueId).toList(), repositionedQueues);
+    }
+  }
+
+  /**
+   * Processes the grants and revocations that are newer than the known version. An update with a
+   * queue that the consumer's layout lacks is ignored, and requested again with the newer layout.
+   */
+  void applyUpdate(AssignmentUpdate update) {
+    boolean isLayoutCurrent =
+        sourceSet.requireVersion(update.metadataVersion(), leader.getLeaderId());
+    if (update.version() <= version
+        || !(isLayoutCurrent
+            || update.grants().stream().allMatch(grant -> findTopic(grant) != null))) {
+      return;
+    }
+    List<OwnedQueue> grantedQueues = new ArrayList<>();
+    List<OwnedQueue> replacedQueues = new ArrayList<>();
+    for (QueueGrant grant : update.grants()) {
+      SubscribedTopic topic = findTopic(grant);
+      if (grant.epoch() > version && topic != null) {
+        Optional.ofNullable(queues.findQueue(grant.queueId())).ifPresent(replacedQueues::add);
+        OwnedQueue queue = queues.addQueue(topic, grant);
+        grantedQueues.add(queue);
+        if (!grant.isHandoverComplete()) {
+          sourceSet.beginHandover(queue, dispatcher, handovers);
+        }
+      }
+    }
+    dispatcher.stopQueues(replacedQueues);
+    update.revokedQueueIds().forEach(releaser::revokeQueue);
+    stream.updateQueues(List.of(), grantedQueues);
+    version = update.version();
+  }
+
+  /** Handles a DELIVER or STREAM_CLOSED push, unless it belongs to another stream. */
+  void handleStreamPush(int nodeId, FrameType type, ByteBuf body) {
+    if (type == FrameType.DELIVER && stream.isCurrentStream(nodeId, body.readInt())) {
+      stream.onFrameReceived(dispatcher.acceptEntries(body));
+    } else if (type == FrameType.STREAM_CLOSED) {
+      StreamClosed push = StreamClosed.decode(body);
+      if (stream.isCurrentStream(nodeId, push.streamId())) {
+        stream.abandonReplica(nodeId, push.message());
+      }
+    }
+  }
+
+  /** Repeating this has no effect. */
+  void beginClose() {
+    if (closingQueues == null) {
+      closingQueues =
+          new ClosingQueues(context.handlerPool(), queues, dispatcher, stream, releaser);
+      closingQueues.stopIdleQueues();
+    }
+    // A consumer that leaves only this broker group may join it again, and get the same membership.
+    if (earlyRelease == null && context.handlerPool().isClosing()) {
+      earlyRelease = new EarlyRelease(context, leader, closingQueues, committer, membershipId);
+    }
+  }
+
+  /** Stops the queues whose grants {@code update} replaces, after {@link #beginClose}. */
+  void stopReplacedQueues(AssignmentUpdate update) {
+    dispatcher.stopQueues(
+        update.grants().stream()
+            .filter(grant -> grant.epoch() > version)
+            .map(grant -> queues.findQueue(grant.queueId()))
+            .filter(Objects::nonNull)
+            .toList());
+  }
+
+  /** Returns whether all progress is known, after {@link #beginClose}. */
+  boolean isReadyToLeave() {
+    return closingQueues != null
+        && closingQueues.isStopped()
+        && dispatcher.isDrained()
+        && !committer.isCommitting();
+  }
+
+  /** Commits the final progress, leaves the group, and then runs {@code completion}. */
+  void leaveGroup(Runnable completion) {
+    committer.commitProgress(
+        context.cluster().getRequestTimeout(),
+        Callback.of(
+            response -> sendLeave(completion),
+            failure -> {
+              // A restore can remove a broker group together with its progress.
+              if (context
+                      .cluster()
+                      .getMetadataCache()
+                      .getMetadata()
+                      .getTopology()
+                      .findGroup(queues.getGroupId())
+                  == null) {
+                completion.run();
+                return;
+              }
+              context
+                  .stopListener()
+                  .onStopRequested(
+                      new PomeloException(
+                          failure.getErrorCode(),
+                          "the last progress in broker group "
+                              + queues.getGroupId()
+                              + " was not confirmed, so handled messages may be delivered again: "
+                              + failure.getMessage(),
+                          failure));
+              completion.run();
+            }));
+  }
+
+  /** Returns null if the queue of {@code grant} is not known yet, or has been removed. */
+  private @Nullable SubscribedTopic findTopic(QueueGrant grant) {
+    SubscribedTopic topic = topics.findTopic(grant.topicId());
+    return topic != null && topic.hasQueue(queues.getGroupId(), grant.queueId()) ? topic : null;
+  }
+
+  /** A failure is ignored, because the membership also ends with its lease. */
+  private void sendLeave(Runnable completion) {
+    leader.sendWithRetries(
+        Call.withEmptyResponse(FrameType.LEAVE_GROUP, new LeaveGroupRequest(membershipId)),
+        LEAVE_TIMEOUT,
+        Callback.of(response -> completion.run(), failure -> completion.run()));
+  }
+}

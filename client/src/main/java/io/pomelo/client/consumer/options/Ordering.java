@@ -1,0 +1,24 @@
+package io.pomelo.client.consumer.options;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.consumer.DeliveryEntries;
+import io.pomelo.protocol.record.MessageRecord;
+
+/** The messages that a consumer handles serially. */
+public enum Ordering {
+  /** Those of one key. The keyless messages of a queue count as one key. */
+  BY_KEY,
+  /** Those of one queue. */
+  BY_QUEUE,
+  NONE;
+
+  /** Returns the value that the current record shares with those that it is ordered with. */
+  public long getFifoKey(DeliveryEntries entries, ByteBuf buffer) {
+    return switch (this) {
+      // Two keys with one 64-bit hash are merely handled serially.
+      case BY_KEY -> MessageRecord.getKeyHash(buffer, entries.getRecordIndex());
+      case BY_QUEUE -> 0;
+      case NONE -> entries.getStartOffset();
+    };
+  }
+}

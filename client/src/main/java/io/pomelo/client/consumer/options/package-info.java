@@ -1,0 +1,5 @@
+/** What an application has asked of a consumer. */
+@NullMarked
+package io.pomelo.client.consumer.options;
+
+import org.jspecify.annotations.NullMarked;

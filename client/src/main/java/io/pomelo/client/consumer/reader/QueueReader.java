@@ -1,0 +1,280 @@
+package io.pomelo.client.consumer.reader;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.Callback;
+import io.pomelo.client.consumer.context.ConsumerContext;
+import io.pomelo.client.consumer.dispatch.HandlerDispatcher;
+import io.pomelo.client.consumer.fetch.ReplicaSelector;
+import io.pomelo.client.consumer.options.Deadline;
+import io.pomelo.client.consumer.options.SubscribedTopic;
+import io.pomelo.client.consumer.queue.OwnedQueue;
+import io.pomelo.client.consumer.queue.OwnedQueues;
+import io.pomelo.client.consumer.queue.PrefetchBudget;
+import io.pomelo.client.consumer.queue.StartedKeys;
+import io.pomelo.client.consumer.source.MessageSource;
+import io.pomelo.client.consumer.source.SourceSet;
+import io.pomelo.client.consumer.source.TopicSet;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.protocol.consumer.DescribeQueuesRequest;
+import io.pomelo.protocol.consumer.DescribeQueuesResponse;
+import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.consumer.QueueGrant;
+import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.consumer.StartPosition;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Reads all queues of some topics in one broker group without a consumer group. It polls the
+ * queues' end offsets and fetches from those that have grown; the brokers keep no state for it.
+ */
+public final class QueueReader implements MessageSource {
+  private static final Duration DESCRIBE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_DESCRIBE_PAUSE = Duration.ofSeconds(2);
+  private static final Duration UNLIMITED_LEASE = Duration.ofNanos(Long.MAX_VALUE / 2);
+  private static final int MAX_FETCHES_IN_FLIGHT = 8;
+  private static final int MAX_FETCH_BYTES = 512 << 10;
+
+  private final ConsumerContext context;
+  private final SourceSet sourceSet;
+  private final OwnedQueues queues;
+  private final ReplicaSelector replicas;
+  private final HandlerDispatcher dispatcher;
+  private final TopicSet topics;
+  private final LateStartOffsets lateStartOffsets;
+  private final Deadline nextDescribe;
+  private final Deadline latestDescribe;
+
+  /** The known end offset of each queue that is in {@link #unreadQueues} or being fetched. */
+  private final Map<Integer, Long> endOffsetsByQueueId = new HashMap<>();
+
+  private final ArrayDeque<OwnedQueue> unreadQueues = new ArrayDeque<>();
+  private final Set<Integer> describedTopicIds = new HashSet<>();
+
+  /** The {@link RestoreGeneration} of the history to which the offsets refer. */
+  private long generation;
+
+  private long roundStartNanos;
+  private long roundNanos;
+  private long previousRoundNanos;
+  private int describeCount;
+  private int fetchCount;
+  private boolean closing;
+
+  public QueueReader(ConsumerContext context, SourceSet sourceSet, int groupId) {
+    Deadline lease = new Deadline(context.getClock());
+    lease.setAfter(UNLIMITED_LEASE);
+    this.context = context;
+    this.sourceSet = sourceSet;
+    this.queues = new OwnedQueues(context.cluster().getMetadataCache(), groupId);
+    this.replicas = new ReplicaSelector(context, groupId);
+    this.dispatcher =
+        new HandlerDispatcher(
+            context,
+            sourceSet,
+            queues,
+            lease,
+            replicas,
+            () -> FetchRequest.NO_MEMBERSHIP,
+            this::sendFetches);
+    this.topics = new TopicSet(context.cluster(), queues, dispatcher);
+    this.lateStartOffsets = new LateStartOffsets(context, groupId);
+    this.nextDescribe = new Deadline(context.getClock());
+    this.latestDescribe = new Deadline(context.getClock());
+  }
+
+  @Override
+  public void poll() {
+    dispatcher.poll();
+    // The descriptions of many queues take long, and delay the fetches on the same connection.
+    boolean isRoundDue =
+        (nextDescribe.hasPassed() && unreadQueues.isEmpty()) || latestDescribe.hasPassed();
+    if (!closing && describeCount == 0 && isRoundDue) {
+      dispatcher.getBlockedKeys().removeResolvedEntries();
+      nextDescribe.setAfter(DESCRIBE_INTERVAL);
+      latestDescribe.setAfter(MAX_DESCRIBE_PAUSE);
+      previousRoundNanos = roundNanos;
+      roundStartNanos = dispatcher.getNowNanos();
+      topics.listTopics().forEach(this::describeQueues);
+    }
+  }
+
+  @Override
+  public boolean hasStarted() {
+    return topics.listTopics().stream()
+        .allMatch(topic -> describedTopicIds.contains(topic.metadata().topicId()));
+  }
+
+  @Override
+  public TopicSet getTopics() {
+    return topics;
+  }
+
+  @Override
+  public OwnedQueues getQueues() {
+    return queues;
+  }
+
+  @Override
+  public PrefetchBudget getBudget() {
+    return dispatcher.getBudget();
+  }
+
+  @Override
+  public void updateTopic(SubscribedTopic topic) {
+    topics.updateTopic(topic);
+  }
+
+  @Override
+  public void beginClose() {
+    closing = true;
+    dispatcher.beginClose();
+    unreadQueues.clear();
+    dispatcher.dropQueues(queues.listQueues());
+  }
+
+  @Override
+  public boolean isClosed() {
+    return closing && dispatcher.isDrained();
+  }
+
+  private void describeQueues(SubscribedTopic topic) {
+    DescribeQueuesRequest request =
+        new DescribeQueuesRequest(topic.metadata().topicId(), topic.metadata().layoutVersion(), "");
+    describeCount++;
+    replicas.sendRequest(
+        new Call<>(FrameType.DESCRIBE_QUEUES, request, DescribeQueuesResponse::decode),
+        Callback.of(
+            response -> {
+              describeCount--;
+              postponeNextRound();
+              checkGeneration(response.restoreGeneration());
+              describedTopicIds.add(request.topicId());
+              sourceSet.requireVersion(response.metadataVersion(), replicas.getRequestNodeId());
+              SubscribedTopic current = topics.findTopic(request.topicId());
+              if (!closing && current != null) {
+                response.queues().forEach(description -> updateQueue(current, description));
+                sendFetches();
+              }
+            },
+            failure -> {
+              if (failure.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND) {
+                topics.removeDeletedTopics(() -> describeCount--);
+              } else {
+                describeCount--;
+              }
+            }));
+  }
+
+  /** Pauses for twice the duration of slow rounds. A single one may be due to a failed replica. */
+  private void postponeNextRound() {
+    roundNanos = dispatcher.getNowNanos() - roundStartNanos;
+    Duration duration = Duration.ofNanos(Math.min(roundNanos, previousRoundNanos));
+    nextDescribe.setAfter(
+        Collections.max(List.of(DESCRIBE_INTERVAL.minus(duration), duration.multipliedBy(2))));
+    latestDescribe.setAfter(MAX_DESCRIBE_PAUSE);
+  }
+
+  /** A restore reuses offsets, and nothing records from which one on the messages are new. */
+  private void checkGeneration(long reportedGeneration) {
+    if (describedTopicIds.isEmpty()) {
+      generation = reportedGeneration;
+    } else if (reportedGeneration > generation) {
+      context
+          .stopListener()
+          .onStopRequested(
+              new PomeloException(
+                  ErrorCode.CLUSTER_MISMATCH,
+                  "the cluster was restored from a backup, so the reader's offsets in broker group "
+                      + queues.getGroupId()
+                      + " may skip messages; start a new reader"));
+    }
+  }
+
+  private void updateQueue(SubscribedTopic topic, QueueDescription description) {
+    OwnedQueue queue = queues.findQueue(description.queueId());
+    if (queue == null) {
+      QueueMetadata metadata =
+          topic.metadata().findQueue(queues.getGroupId(), description.queueId());
+      if (metadata == null) {
+        return;
+      }
+      // All messages of a queue that was opened after the start are later than the start.
+      boolean skipsExisting =
+          context.options().startPosition() == StartPosition.LATEST
+              && metadata.openedVersion() <= sourceSet.getStartVersion();
+      Long offset = skipsExisting ? description.endOffset() : description.startOffset();
+      if (skipsExisting && context.startTime().hasReturned()) {
+        offset = lateStartOffsets.takeOffset(topic.metadata(), description.queueId());
+      }
+      if (offset == null) {
+        return;
+      }
+      queue =
+          queues.addQueue(
+              topic,
+              new QueueGrant(
+                  topic.metadata().topicId(),
+                  description.queueId(),
+                  0,
+                  new QueueProgress(offset, List.of()),
+                  false));
+      // The next description resumes a queue that has become readable.
+      sourceSet.beginHandover(queue, dispatcher, this::replayStartedKeys);
+      if (queue.getHandover() == null) {
+        // Its predecessors may have been removed since they were read.
+        replayStartedKeys(queue);
+      }
+    }
+    if (queue.isReadable()
+        && queue.getNextOffset() < description.endOffset()
+        && endOffsetsByQueueId.put(description.queueId(), description.endOffset()) == null) {
+      unreadQueues.add(queue);
+    }
+  }
+
+  private void replayStartedKeys(OwnedQueue queue) {
+    StartedKeys startedKeys = sourceSet.getStartedKeys();
+    if (startedKeys != null) {
+      startedKeys.replayKeys(queue);
+    }
+  }
+
+  private void sendFetches() {
+    while (!unreadQueues.isEmpty()
+        && fetchCount < MAX_FETCHES_IN_FLIGHT
+        && (long) fetchCount * MAX_FETCH_BYTES < dispatcher.getBudget().getAvailableBytes()) {
+      OwnedQueue queue = unreadQueues.remove();
+      fetchCount++;
+      replicas.fetchEntries(
+          FetchRequest.withoutGroup(queue.getQueueId(), queue.getNextOffset(), MAX_FETCH_BYTES),
+          buffer -> handleFetchResponse(queue, buffer));
+    }
+  }
+
+  /** After an empty response or a failure, the next description of the queue resumes it. */
+  private void handleFetchResponse(OwnedQueue queue, ByteBuf buffer) {
+    long previousOffset = queue.getNextOffset();
+    dispatcher.acceptEntries(buffer);
+    fetchCount--;
+    if (previousOffset < queue.getNextOffset()
+        && queue.getNextOffset() < endOffsetsByQueueId.getOrDefault(queue.getQueueId(), 0L)) {
+      unreadQueues.add(queue);
+    } else {
+      endOffsetsByQueueId.remove(queue.getQueueId());
+    }
+    sendFetches();
+  }
+}

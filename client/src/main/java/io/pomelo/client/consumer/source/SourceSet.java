@@ -1,0 +1,336 @@
+package io.pomelo.client.consumer.source;
+
+import io.pomelo.client.cluster.MetadataCache;
+import io.pomelo.client.consumer.context.ConsumerContext;
+import io.pomelo.client.consumer.dispatch.ConsumerKeys;
+import io.pomelo.client.consumer.dispatch.HandlerDispatcher;
+import io.pomelo.client.consumer.options.ConsumerOptions;
+import io.pomelo.client.consumer.options.MessageSelector;
+import io.pomelo.client.consumer.options.Ordering;
+import io.pomelo.client.consumer.options.SubscribedTopic;
+import io.pomelo.client.consumer.queue.Handover;
+import io.pomelo.client.consumer.queue.KeyFifo;
+import io.pomelo.client.consumer.queue.OwnedQueue;
+import io.pomelo.client.consumer.queue.StartedKeys;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.protocol.TopicNames;
+import io.pomelo.protocol.consumer.StartPosition;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link MessageSource}s of one consumer: one for each broker group that has queues of its
+ * topics. It follows the topics' layouts as queues are split, moved and removed.
+ */
+public final class SourceSet implements ConsumerKeys {
+  /** Creates the source for one broker group. */
+  public interface SourceFactory {
+    MessageSource createSource(ConsumerContext context, SourceSet sourceSet, int groupId);
+  }
+
+  private final SourceFactory sourceFactory;
+  private final ConsumerContext context;
+  private final MetadataCache metadataCache;
+  private final List<SubscribedTopic> topics;
+
+  /** Concurrent, because any thread may count the queues. */
+  private final Map<Integer, MessageSource> sourcesByGroupId = new ConcurrentSkipListMap<>();
+
+  /** The groups whose source has lost its last queue, and is leaving. */
+  private final Set<Integer> leavingGroupIds = new HashSet<>();
+
+  /** The current layouts of the topics that have sealed queues, by topic id. */
+  private final Map<Integer, TopicMetadata> sealedLayouts = new HashMap<>();
+
+  private final Map<String, TopicMetadata> layoutsByName = new HashMap<>();
+  private @Nullable TopicMetadata retryLayout;
+
+  private final HandoverScheduler handovers;
+  private final long startVersion;
+  private final @Nullable StartedKeys startedKeys;
+  private long followedVersion;
+  private long requiredVersion;
+  private boolean refreshing;
+
+  public SourceSet(
+      ConsumerContext context, List<SubscribedTopic> topics, SourceFactory sourceFactory) {
+    this.sourceFactory = sourceFactory;
+    this.context = context;
+    this.topics = new ArrayList<>(topics);
+    handovers = new HandoverScheduler(context, this::findQueue);
+    metadataCache = context.cluster().getMetadataCache();
+    startVersion =
+        topics.stream().mapToLong(topic -> topic.metadata().layoutVersion()).max().orElseThrow();
+    ConsumerOptions options = context.options();
+    startedKeys =
+        options.isReader()
+                && options.startPosition() == StartPosition.LATEST
+                && options.ordering() != Ordering.NONE
+            ? new StartedKeys(startVersion)
+            : null;
+  }
+
+  /** Creates the first sources. */
+  public void openSources() {
+    findNewRetryTopic(metadataCache.getMetadata()).ifPresent(this::setRetryTopic);
+    topics.forEach(this::distributeTopic);
+    dividePrefetchBudget();
+  }
+
+  /** Any thread may call this. */
+  public Collection<MessageSource> listSources() {
+    return sourcesByGroupId.values();
+  }
+
+  /** Returns the metadata version up to which queues existed when the consumer started. */
+  public long getStartVersion() {
+    return startVersion;
+  }
+
+  @Override
+  public @Nullable StartedKeys getStartedKeys() {
+    return startedKeys;
+  }
+
+  /** Returns whether the sources reflect every metadata version that a broker has reported. */
+  public boolean isCurrent() {
+    return followedVersion >= requiredVersion;
+  }
+
+  /**
+   * Returns whether the sources reflect {@code version}. If not, loads it from {@code nodeId},
+   * which has it.
+   */
+  public boolean requireVersion(long version, int nodeId) {
+    requiredVersion = Math.max(requiredVersion, version);
+    if (metadataCache.getMetadata().getVersion() < version && !refreshing) {
+      refreshing = true;
+      metadataCache.refreshFrom(nodeId, () -> refreshing = false);
+    }
+    return followedVersion >= version;
+  }
+
+  /** See {@link HandoverScheduler#beginHandover}. */
+  public void beginHandover(
+      OwnedQueue queue, HandlerDispatcher dispatcher, Handover.Listener listener) {
+    handovers.beginHandover(queue, dispatcher, listener);
+  }
+
+  /**
+   * A sealed queue gains timers and commits after its successors have passed their {@link
+   * Handover}, and the retry topic has copies of any topic's messages.
+   */
+  @Override
+  public @Nullable KeyFifo findRunningFifoOfKey(KeyFifo fifo) {
+    if ((sealedLayouts.isEmpty() && retryLayout == null)
+        || context.options().ordering() != Ordering.BY_KEY
+        || fifo.getKey() == KeyHash.NO_KEY) {
+      return null;
+    }
+    OwnedQueue queue = fifo.getQueue();
+    KeyFifo running =
+        findRunningFifo(sealedLayouts.get(queue.getTopic().metadata().topicId()), fifo);
+    if (running != null) {
+      return running;
+    }
+    if (queue.isRetryQueue()) {
+      return findRunningFifo(layoutsByName.get(fifo.getFirstMessage().getTopic()), fifo);
+    }
+    KeyFifo copies = findRunningFifo(retryLayout, fifo);
+    // A task of a retry queue has one call.
+    return copies != null
+            && copies.getMessageCount() > 0
+            && copies.getFirstMessage().getTopic().equals(queue.getTopicName())
+        ? copies
+        : null;
+  }
+
+  private @Nullable KeyFifo findRunningFifo(@Nullable TopicMetadata topic, KeyFifo fifo) {
+    if (topic == null) {
+      return null;
+    }
+    for (QueueRange range : topic.sealedRanges()) {
+      KeyFifo running = findRunningFifo(range, fifo);
+      if (running != null) {
+        return running;
+      }
+    }
+    return findRunningFifo(topic.routeKey(fifo.getKey()), fifo);
+  }
+
+  private @Nullable KeyFifo findRunningFifo(QueueRange range, KeyFifo fifo) {
+    if (!range.hashRange().contains(KeyHash.getRoutingHash(fifo.getKey()))) {
+      return null;
+    }
+    MessageSource source = sourcesByGroupId.get(range.groupId());
+    if (source == null) {
+      return null;
+    }
+    int queueId = range.getQueueId(fifo.getKey());
+    OwnedQueue queue = source.getQueues().findQueue(queueId);
+    KeyFifo other =
+        queue == null || queue.equals(fifo.getQueue()) ? null : queue.findFifo(fifo.getKey());
+    return other != null && other.getState() == KeyFifo.State.RUNNING
+        ? other
+        : source.getQueues().getStoppingGrants().findRunningFifo(queueId, fifo.getKey());
+  }
+
+  public void beginClose() {
+    sourcesByGroupId.keySet().forEach(this::leaveGroup);
+  }
+
+  /** Applies new layouts and advances the handovers. A closing consumer must not call this. */
+  public void followLayouts() {
+    leavingGroupIds.removeIf(
+        groupId ->
+            sourcesByGroupId.computeIfPresent(
+                    groupId, (key, source) -> source.isClosed() ? null : source)
+                == null);
+    ClusterMetadata metadata = metadataCache.getMetadata();
+    if (metadata.getVersion() > followedVersion && updateTopics(metadata)) {
+      followedVersion = metadata.getVersion();
+    }
+    handovers.poll();
+  }
+
+  /**
+   * Returns false while a group that is needed again is still being left, since the pending request
+   * to leave would end the new membership too.
+   */
+  private boolean updateTopics(ClusterMetadata metadata) {
+    if (!context.options().isReader()) {
+      removeLostTopics(metadata);
+    }
+    Map<Integer, SubscribedTopic> changesByIndex = new TreeMap<>();
+    for (int index = 0; index < topics.size(); index++) {
+      SubscribedTopic known = topics.get(index);
+      TopicMetadata current = known.findCurrent(metadata);
+      // A restore returns to an earlier layout version.
+      if (current != null && current.layoutVersion() != known.metadata().layoutVersion()) {
+        if (!Collections.disjoint(leavingGroupIds, current.listGroupIds())) {
+          return false;
+        }
+        changesByIndex.put(
+            index, new SubscribedTopic(current, known.selector(), known.isRetryTopic()));
+      }
+    }
+    Optional<SubscribedTopic> retryTopic = findNewRetryTopic(metadata);
+    if (retryTopic.isPresent()
+        && !Collections.disjoint(leavingGroupIds, retryTopic.get().metadata().listGroupIds())) {
+      return false;
+    }
+    if (!changesByIndex.isEmpty() || retryTopic.isPresent()) {
+      changesByIndex.forEach(topics::set);
+      changesByIndex.values().forEach(this::distributeTopic);
+      retryTopic.ifPresent(this::setRetryTopic);
+      retryTopic.ifPresent(this::distributeTopic);
+      sourcesByGroupId.forEach(
+          (groupId, source) -> {
+            if (source.getTopics().listTopics().isEmpty()) {
+              leaveGroup(groupId);
+            }
+          });
+      dividePrefetchBudget();
+    }
+    return true;
+  }
+
+  /**
+   * Forgets the missing topics of earlier restore generations, whose ids may be in use again. A
+   * leader refuses those ids only in a join that has no layout of the current generation.
+   */
+  private void removeLostTopics(ClusterMetadata metadata) {
+    for (SubscribedTopic topic : List.copyOf(topics)) {
+      TopicMetadata known = topic.metadata();
+      if (RestoreGeneration.getGeneration(known.layoutVersion())
+              < RestoreGeneration.getGeneration(metadata.getVersion())
+          && topic.findCurrent(metadata) == null) {
+        topics.remove(topic);
+        listSources().forEach(source -> source.getTopics().removeTopic(known.topicId()));
+      }
+    }
+  }
+
+  /**
+   * Returns the group's retry topic if it exists and is not read as such yet. Ordered members read
+   * it too, because the unordered members that wrote to it may be gone.
+   */
+  private Optional<SubscribedTopic> findNewRetryTopic(ClusterMetadata metadata) {
+    ConsumerOptions options = context.options();
+    TopicMetadata current =
+        options.isReader()
+            ? null
+            : metadata.findTopic(TopicNames.getRetryTopic(options.consumerGroup()));
+    return current == null || !isNewRetryTopic(current)
+        ? Optional.empty()
+        : Optional.of(new SubscribedTopic(current, MessageSelector.ALL, true));
+  }
+
+  /** An ordered consumer that names the retry topic reads it as an ordinary topic. */
+  private boolean isNewRetryTopic(TopicMetadata current) {
+    boolean isOrdered = context.options().ordering() != Ordering.NONE;
+    return topics.stream()
+        .noneMatch(
+            topic ->
+                topic.metadata().topicId() == current.topicId()
+                    && (topic.isRetryTopic() || isOrdered));
+  }
+
+  private void setRetryTopic(SubscribedTopic retryTopic) {
+    topics.removeIf(topic -> topic.metadata().name().equals(retryTopic.metadata().name()));
+    topics.add(retryTopic);
+  }
+
+  private void leaveGroup(int groupId) {
+    if (leavingGroupIds.add(groupId)) {
+      Objects.requireNonNull(sourcesByGroupId.get(groupId)).beginClose();
+    }
+  }
+
+  private void distributeTopic(SubscribedTopic topic) {
+    layoutsByName.put(topic.metadata().name(), topic.metadata());
+    if (topic.isRetryTopic()) {
+      retryLayout = topic.metadata();
+    }
+    if (topic.metadata().sealedRanges().isEmpty()) {
+      sealedLayouts.remove(topic.metadata().topicId());
+    } else {
+      sealedLayouts.put(topic.metadata().topicId(), topic.metadata());
+    }
+    for (int groupId : topic.metadata().listGroupIds()) {
+      sourcesByGroupId.computeIfAbsent(
+          groupId, key -> sourceFactory.createSource(context, this, groupId));
+    }
+    listSources().forEach(source -> source.updateTopic(topic));
+  }
+
+  private void dividePrefetchBudget() {
+    int byteCount =
+        Math.max(
+            1,
+            context.options().prefetchBytes() / (sourcesByGroupId.size() - leavingGroupIds.size()));
+    context.handlerPool().setReportThresholdBytes(byteCount / 4);
+    listSources().forEach(source -> source.getBudget().setLimitBytes(byteCount));
+  }
+
+  private Optional<OwnedQueue> findQueue(QueueMetadata queue) {
+    return Optional.ofNullable(sourcesByGroupId.get(queue.groupId()))
+        .map(source -> source.getQueues().findQueue(queue.queueId()));
+  }
+}

@@ -1,0 +1,124 @@
+package io.pomelo.client.consumer.source;
+
+import io.pomelo.client.cluster.Callback;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.consumer.dispatch.HandlerDispatcher;
+import io.pomelo.client.consumer.options.SubscribedTopic;
+import io.pomelo.client.consumer.queue.OwnedQueues;
+import io.pomelo.protocol.metadata.QueueIdSet;
+import io.pomelo.protocol.metadata.QueueRange;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The topics that a consumer reads from one broker group, less those deleted since its start. */
+public final class TopicSet {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopicSet.class);
+
+  private final Map<Integer, SubscribedTopic> topicsById = new TreeMap<>();
+
+  private final ClusterClient cluster;
+  private final OwnedQueues queues;
+  private final HandlerDispatcher dispatcher;
+  private QueueIdSet sealedQueueIds = QueueIdSet.EMPTY;
+  private boolean hasApplicationTopics;
+
+  public TopicSet(ClusterClient cluster, OwnedQueues queues, HandlerDispatcher dispatcher) {
+
+    this.cluster = cluster;
+    this.queues = queues;
+    this.dispatcher = dispatcher;
+  }
+
+  public @Nullable SubscribedTopic findTopic(int topicId) {
+    return topicsById.get(topicId);
+  }
+
+  public List<SubscribedTopic> listTopics() {
+    return List.copyOf(topicsById.values());
+  }
+
+  public boolean hasApplicationTopics() {
+    return hasApplicationTopics;
+  }
+
+  public boolean hasSealedQueues() {
+    return !sealedQueueIds.isEmpty();
+  }
+
+  public boolean isSealed(int queueId) {
+    return sealedQueueIds.containsQueue(queueId);
+  }
+
+  /**
+   * Adopts a layout and drops the queues that it lacks. Returns whether the group has new queues.
+   */
+  public boolean updateTopic(SubscribedTopic topic) {
+    int topicId = topic.metadata().topicId();
+    int groupId = queues.getGroupId();
+    List<QueueRange> ranges = topic.metadata().listRanges(groupId);
+    SubscribedTopic previous =
+        ranges.isEmpty() ? topicsById.remove(topicId) : topicsById.put(topicId, topic);
+    onTopicsChanged();
+    List<QueueRange> previousRanges =
+        previous == null ? List.of() : previous.metadata().listRanges(groupId);
+
+    if (hasSealedQueues() || ranges.stream().anyMatch(QueueRange::isSealed)) {
+      sealedQueueIds =
+          new QueueIdSet(
+              topicsById.values().stream()
+                  .flatMap(subscribed -> subscribed.metadata().sealedRanges().stream())
+                  .filter(range -> range.groupId() == groupId));
+    }
+    if (previousRanges.stream().anyMatch(range -> !topic.hasQueue(groupId, range.firstQueueId()))) {
+      dispatcher.dropQueues(
+          queues.listTopicQueues(topicId).stream()
+              .filter(queue -> !topic.hasQueue(groupId, queue.getQueueId()))
+              .toList());
+    }
+    return ranges.stream()
+        .anyMatch(
+            range ->
+                previous == null
+                    || range.openedVersion() > previous.metadata().layoutVersion()
+                    || !previous.hasQueue(groupId, range.firstQueueId()));
+  }
+
+  /** Forgets a deleted topic and drops its queues. */
+  public void removeTopic(int topicId) {
+    SubscribedTopic topic = topicsById.remove(topicId);
+    if (topic != null) {
+      onTopicsChanged();
+      LOGGER.warn(
+          "Topic {} was deleted, and is no longer read from broker group {}",
+          topic.metadata().name(),
+          queues.getGroupId());
+      dispatcher.dropQueues(queues.listTopicQueues(topicId));
+    }
+  }
+
+  /** Removes the topics that the latest metadata lacks, and then runs {@code completion}. */
+  public void removeDeletedTopics(Runnable completion) {
+    cluster
+        .getMetadataCache()
+        .loadLatest(
+            cluster.getRequestTimeout(),
+            Callback.of(
+                metadata -> {
+                  for (SubscribedTopic topic : listTopics()) {
+                    if (topic.findCurrent(metadata) == null) {
+                      removeTopic(topic.metadata().topicId());
+                    }
+                  }
+                  completion.run();
+                },
+                failure -> completion.run()));
+  }
+
+  private void onTopicsChanged() {
+    hasApplicationTopics = topicsById.values().stream().anyMatch(topic -> !topic.isRetryTopic());
+  }
+}

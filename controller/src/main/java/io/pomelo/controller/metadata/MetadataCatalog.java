@@ -1,0 +1,374 @@
+package io.pomelo.controller.metadata;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.controller.placement.GroupBudgets;
+import io.pomelo.controller.placement.QueuePlacer;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.AbandonGroupsRequest;
+import io.pomelo.protocol.metadata.AddGroupRequest;
+import io.pomelo.protocol.metadata.AlterTopicRequest;
+import io.pomelo.protocol.metadata.ChangeCredentialRequest;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.CreateTopicRequest;
+import io.pomelo.protocol.metadata.DeleteTopicRequest;
+import io.pomelo.protocol.metadata.GroupStatus;
+import io.pomelo.protocol.metadata.LayoutChange;
+import io.pomelo.protocol.metadata.MetadataChangeRequest;
+import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
+import io.pomelo.protocol.metadata.RebalanceRequest;
+import io.pomelo.protocol.metadata.SetGroupStatusRequest;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.Topology;
+import io.pomelo.protocol.metadata.UnconfirmedSeal;
+import io.pomelo.protocol.metadata.UpdateNodeRequest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller's replicated state: the metadata, id counters and recent operations' results.
+ *
+ * <p>The version that moves a group's queues is given to that group alone until it has applied the
+ * seal. Whoever has the version thus knows that the predecessors accept no further send, and no
+ * send to a successor can be acknowledged before a later one to its predecessor. If that group is
+ * down while other changes wait, the version is published with an {@link UnconfirmedSeal} instead.
+ */
+public final class MetadataCatalog implements Encodable {
+  static final int MAX_REMEMBERED_OPERATIONS = 10_000;
+  static final int MAX_TOPICS = 20_000;
+
+  /** A move that its source group has yet to apply. No other change can follow before that. */
+  public record UnpublishedMove(int groupId, ClusterMetadata metadata) {}
+
+  private final QueuePlacer placer;
+  private final TopologyEditor topologyEditor;
+  private final SequencedMap<UUID, Long> versionsByOperationId = new LinkedHashMap<>();
+  private ClusterMetadata metadata;
+  private @Nullable UnpublishedMove unpublishedMove;
+  private int nextTopicId;
+
+  public MetadataCatalog(ClusterMetadata initialMetadata) {
+    this(initialMetadata, new QueuePlacer(initialMetadata.getGroups()), new TopologyEditor(), 0);
+  }
+
+  private MetadataCatalog(
+      ClusterMetadata metadata,
+      QueuePlacer placer,
+      TopologyEditor topologyEditor,
+      int nextTopicId) {
+    this.metadata = metadata;
+    this.placer = placer;
+    this.topologyEditor = topologyEditor;
+    this.nextTopicId = nextTopicId;
+  }
+
+  public static MetadataCatalog decode(ByteBuf source) {
+    MetadataCatalog catalog =
+        new MetadataCatalog(
+            ClusterMetadata.decode(source),
+            QueuePlacer.decode(source),
+            TopologyEditor.decode(source),
+            Wire.readVarInt(source));
+    for (int remaining = Wire.readCount(source); remaining > 0; remaining--) {
+      catalog.versionsByOperationId.put(Wire.readUuid(source), Wire.readVarLong(source));
+    }
+    if (source.readBoolean()) {
+      catalog.unpublishedMove =
+          new UnpublishedMove(
+              source.readInt(), catalog.metadata.applyUpdate(MetadataUpdate.decode(source)));
+    }
+    return catalog;
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    metadata.encode(target);
+    placer.encode(target);
+    topologyEditor.encode(target);
+    Wire.writeVarInt(target, nextTopicId);
+    Wire.writeVarInt(target, versionsByOperationId.size());
+    versionsByOperationId.forEach(
+        (operationId, version) -> {
+          Wire.writeUuid(target, operationId);
+          Wire.writeVarLong(target, version);
+        });
+    target.writeBoolean(unpublishedMove != null);
+    if (unpublishedMove != null) {
+      unpublishedMove
+          .metadata()
+          .getUpdateSince(metadata.getVersion())
+          .encode(target.writeInt(unpublishedMove.groupId()));
+    }
+  }
+
+  /** Returns the newest version that every group and client may have. */
+  public ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Returns the newest version that group {@code groupId} may have. */
+  public ClusterMetadata getMetadataForGroup(int groupId) {
+    return unpublishedMove != null && unpublishedMove.groupId() == groupId
+        ? unpublishedMove.metadata()
+        : metadata;
+  }
+
+  boolean isGroupRemoved(int groupId) {
+    return topologyEditor.isGroupRemoved(groupId);
+  }
+
+  public GroupBudgets getBudgets() {
+    return placer.getBudgets();
+  }
+
+  /** Returns what {@code raise} would change now; nothing if applying it would refuse it. */
+  public List<LayoutChange> planSplit(RaiseQueueCountRequest raise) {
+    TopicMetadata topic = metadata.findTopic(raise.name());
+    return topic == null || raise.queueCount() <= topic.getQueueCount()
+        ? List.of()
+        : planChanges(copy -> List.of(copy.splitQueues(topic, raise.queueCount(), metadata)));
+  }
+
+  /** The same as {@link #planSplit}, for the move of one group's queues. */
+  public List<LayoutChange> planMove(int groupId) {
+    return planChanges(
+        copy -> copy.moveQueues(groupId, topologyEditor.getRebalanceVersion(), metadata));
+  }
+
+  public @Nullable UnpublishedMove getUnpublishedMove() {
+    return unpublishedMove;
+  }
+
+  /** See {@link QueuePlacer#listPendingMoves}. An unpublished move is not included. */
+  public Map<Integer, Set<Integer>> listPendingMoves() {
+    return placer.listPendingMoves(unpublishedMove == null ? metadata : unpublishedMove.metadata());
+  }
+
+  /**
+   * Applies {@code change} unless it is a retry, and returns the first version that contains it.
+   *
+   * @throws PomeloException if the change is refused; the state is then unchanged
+   */
+  public long applyChange(MetadataChangeRequest change, int formatVersion) {
+    Long originalVersion = versionsByOperationId.get(change.operationId());
+    if (originalVersion != null) {
+      return originalVersion;
+    }
+    checkNoUnpublishedMove();
+    long previousVersion = metadata.getVersion();
+    metadata =
+        switch (change) {
+          case CreateTopicRequest create -> createTopic(create);
+          case AlterTopicRequest alter -> metadata.alterTopic(alter, formatVersion);
+          case RaiseQueueCountRequest raise ->
+              raiseQueueCount(metadata.getTopic(raise.name()), raise.queueCount());
+          case DeleteTopicRequest delete -> deleteTopic(delete, formatVersion);
+          case UpdateNodeRequest update -> topologyEditor.updateNode(metadata, update.node());
+          case ChangeCredentialRequest credential ->
+              CredentialEditor.applyChange(metadata, credential);
+          case AddGroupRequest add -> topologyEditor.addGroup(metadata, add);
+          case RebalanceRequest _ -> topologyEditor.divideHashes(metadata, metadata.getGroups());
+          case AbandonGroupsRequest abandon -> {
+            checkAbandonment(abandon.groupIds());
+            yield abandonGroups(abandon.groupIds(), placer, topologyEditor);
+          }
+          case SetGroupStatusRequest set ->
+              topologyEditor.setGroupStatus(metadata, set.groupId(), set.status());
+        };
+    if (formatVersion >= FormatVersion.V3
+        && (change instanceof RebalanceRequest || change instanceof SetGroupStatusRequest)
+        && placer.colocateTopics(metadata)
+        && metadata.getVersion() == previousVersion) {
+      // The pending moves are computed once for each version.
+      metadata = metadata.changeLayouts(List.of());
+    }
+    versionsByOperationId.put(change.operationId(), metadata.getVersion());
+    if (versionsByOperationId.size() > MAX_REMEMBERED_OPERATIONS) {
+      versionsByOperationId.pollFirstEntry();
+    }
+    return metadata.getVersion();
+  }
+
+  /** Throws the retryable METADATA_STALE while a move waits for its source group. */
+  public void checkNoUnpublishedMove() {
+    if (unpublishedMove != null) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "the controller waits for group "
+              + unpublishedMove.groupId()
+              + " to seal the queues that it hands over");
+    }
+  }
+
+  /**
+   * Applies {@code step} unless it is outdated.
+   *
+   * @throws PomeloException if a move exceeds a limit; the state is then unchanged
+   */
+  public void applyStep(GrowthStep step) {
+    boolean isPublication =
+        step.action() == GrowthStep.Action.PUBLISH_MOVE
+            || step.action() == GrowthStep.Action.PUBLISH_UNCONFIRMED_MOVE;
+    if (step.baseVersion() != metadata.getVersion() || isPublication != (unpublishedMove != null)) {
+      return;
+    }
+    switch (step.action()) {
+      case MOVE_QUEUES -> {
+        int groupId = step.ids().getFirst();
+        unpublishedMove =
+            new UnpublishedMove(
+                groupId,
+                metadata.changeLayouts(
+                    placer.moveQueues(groupId, topologyEditor.getRebalanceVersion(), metadata)));
+      }
+      case PUBLISH_MOVE -> {
+        metadata = Objects.requireNonNull(unpublishedMove).metadata();
+        unpublishedMove = null;
+      }
+      case PUBLISH_UNCONFIRMED_MOVE -> {
+        UnpublishedMove move = Objects.requireNonNull(unpublishedMove);
+        metadata =
+            move.metadata()
+                .changeUnconfirmedSeal(
+                    new UnconfirmedSeal(move.groupId(), move.metadata().getVersion()));
+        unpublishedMove = null;
+      }
+      case CONFIRM_SEAL -> metadata = metadata.changeUnconfirmedSeal(null);
+      case BEGIN_GENERATION ->
+          metadata =
+              metadata.skipToVersion(
+                  RestoreGeneration.getFirstValue(
+                      (long) step.ids().getFirst() << Short.SIZE | step.ids().getLast()));
+      case REMOVE_RANGES -> metadata = removeRanges(step.ids());
+      case SET_CONTROLLER_NODES ->
+          metadata = metadata.changeTopology(metadata.getNodes(), metadata.getGroups(), step.ids());
+      case REMOVE_GROUP -> metadata = topologyEditor.removeGroup(metadata, step.ids().getFirst());
+    }
+  }
+
+  public void applyRelocation(Relocation relocation) {
+    if (unpublishedMove == null) {
+      metadata = relocation.applyTo(metadata);
+    }
+  }
+
+  /** Continues from a version that this controller has published and then lost. */
+  public void adoptMetadata(ClusterMetadata newer) {
+    long lostVersionCount = newer.getVersion() - metadata.getVersion();
+    if (lostVersionCount <= 0) {
+      return;
+    }
+    // Each lost version may have created a topic that has been deleted since.
+    nextTopicId =
+        Math.max(nextTopicId, newer.streamTopics().mapToInt(TopicMetadata::topicId).max().orElse(0))
+            + (int) Math.min(lostVersionCount, MAX_TOPICS);
+    placer.adoptMetadata(metadata, newer);
+    topologyEditor.adoptTopology(metadata.getTopology(), newer.getTopology());
+    unpublishedMove = null;
+    metadata = newer;
+  }
+
+  /** Throws what an abandonment of {@code groupIds} would throw, and changes nothing. */
+  void checkAbandonment(List<Integer> groupIds) {
+    var _ = abandonGroups(groupIds, placer.createCopy(), new TopologyEditor());
+  }
+
+  /** Takes all steps of a removal at once, since the groups will confirm none of them. */
+  private ClusterMetadata abandonGroups(
+      List<Integer> groupIds, QueuePlacer queuePlacer, TopologyEditor editor) {
+    ClusterMetadata next = metadata;
+    UnconfirmedSeal seal = next.getUnconfirmedSeal();
+    if (seal != null && groupIds.contains(seal.groupId())) {
+      next = next.changeUnconfirmedSeal(null);
+    }
+    for (int groupId : groupIds) {
+      next = editor.setGroupStatus(next, groupId, GroupStatus.DRAINING);
+    }
+    for (int groupId : groupIds) {
+      next =
+          next.changeLayouts(queuePlacer.moveQueues(groupId, editor.getRebalanceVersion(), next));
+    }
+    next = next.removeSealedRanges(range -> groupIds.contains(range.groupId()));
+    for (int groupId : groupIds) {
+      next = editor.removeGroup(next, groupId);
+    }
+    Topology remaining = next.getTopology();
+    List<Integer> controllerNodeIds =
+        remaining.controllerNodeIds().stream()
+            .filter(id -> remaining.findNode(id) != null)
+            .toList();
+    if (controllerNodeIds.isEmpty()) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT, "groups " + groupIds + " have all members of the controller");
+    }
+    return next.changeTopology(remaining.nodes(), remaining.groups(), controllerNodeIds);
+  }
+
+  private List<LayoutChange> planChanges(Function<QueuePlacer, List<LayoutChange>> change) {
+    try {
+      return change.apply(placer.createCopy());
+    } catch (PomeloException _) {
+      // Only apply may refuse a change, because a deposed leader's state can be outdated.
+      return List.of();
+    }
+  }
+
+  private ClusterMetadata createTopic(CreateTopicRequest request) {
+    if (metadata.findTopic(request.name()) != null) {
+      throw new PomeloException(
+          ErrorCode.TOPIC_EXISTS, "topic '" + request.name() + "' already exists");
+    }
+    Limits.checkLimit("cluster topic count", metadata.getTopicCount() + 1L, MAX_TOPICS, "topics");
+    List<QueueRange> ranges = placer.placeQueues(nextTopicId, request.queueCount(), metadata);
+    return metadata.createTopic(nextTopicId++, request.name(), request.config(), ranges);
+  }
+
+  private ClusterMetadata raiseQueueCount(TopicMetadata topic, int queueCount) {
+    if (queueCount < topic.getQueueCount()) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "topic '%s' has %d queues, which cannot be lowered to %d"
+              .formatted(topic.name(), topic.getQueueCount(), queueCount));
+    }
+    return queueCount == topic.getQueueCount()
+        ? metadata
+        : metadata.changeLayouts(List.of(placer.splitQueues(topic, queueCount, metadata)));
+  }
+
+  private ClusterMetadata deleteTopic(DeleteTopicRequest request, int formatVersion) {
+    TopicMetadata topic = metadata.getTopic(request.name());
+    if (formatVersion >= FormatVersion.V3
+        && request.topicId() != null
+        && request.topicId() != topic.topicId()) {
+      throw new PomeloException(
+          ErrorCode.TOPIC_EXISTS,
+          "topic '%s' is newer than the request to delete it, and was kept"
+              .formatted(topic.name()));
+    }
+    placer.removeTopic(topic.topicId());
+    return metadata.deleteTopic(topic.name());
+  }
+
+  private ClusterMetadata removeRanges(List<Integer> idPairs) {
+    Set<List<Integer>> removed =
+        idPairs.stream().gather(Gatherers.windowFixed(2)).collect(Collectors.toSet());
+    return metadata.removeSealedRanges(
+        range -> removed.contains(List.of(range.groupId(), range.firstQueueId())));
+  }
+}

@@ -1,0 +1,35 @@
+package io.pomelo.controller.metadata;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import java.util.List;
+
+/**
+ * A command that gives several nodes new addresses at once, in a version of at least {@code
+ * minVersion}.
+ */
+public record Relocation(long minVersion, List<NodeMetadata> nodes) implements Encodable {
+  public static final int COMMAND_TYPE = 231;
+
+  public static Relocation decode(ByteBuf source) {
+    return new Relocation(source.readLong(), Wire.readList(source, NodeMetadata::decode));
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    Wire.writeList(target.writeLong(minVersion), nodes);
+  }
+
+  ClusterMetadata applyTo(ClusterMetadata metadata) {
+
+    return metadata
+        .skipToVersion(Math.max(metadata.getVersion(), minVersion))
+        .changeTopology(
+            metadata.getTopology().replaceNodes(nodes),
+            metadata.getGroups(),
+            metadata.getControllerNodeIds());
+  }
+}
