@@ -9,7 +9,7 @@ import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.BrokerEnvironment;
 import io.pomelo.broker.core.Dispatcher;
-import io.pomelo.broker.core.MemoryLedger;
+import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.growth.GrowthService;
 import io.pomelo.broker.inspection.InspectionService;
@@ -58,7 +58,7 @@ public final class Broker implements StateMachine, RequestHandler {
   private final Proposer proposer;
   private final Dispatcher dispatcher;
   private final RecordIds recordIds;
-  private final MemoryLedger memory;
+  private final MemoryAccounting memory;
   private final MemoryBudgets budgets;
   private final RecordReader liveRecordReader;
   private final QueueTable queues;
@@ -86,7 +86,7 @@ public final class Broker implements StateMachine, RequestHandler {
       LogRetention logRetention)
       throws IOException {
     this.log = log;
-    memory = new MemoryLedger(environment.groupId());
+    memory = new MemoryAccounting(environment.groupId());
     proposer = new Proposer(log);
     dispatcher = new Dispatcher(log, proposer);
     compacted =
@@ -216,7 +216,7 @@ public final class Broker implements StateMachine, RequestHandler {
     components.forEach(component -> component.collectMetrics(samples));
   }
 
-  public MemoryLedger getMemory() {
+  public MemoryAccounting getMemory() {
     return memory;
   }
 

@@ -78,7 +78,7 @@ class RequestLimitsTest {
   void queueIsMergedOncePerCommitRequest() {
     TestMember member = TestMember.joinGroup(fixture, "stock", 1, orders);
     QueueCommit commit =
-        new QueueCommit(0, member.getGrant(0).epoch(), new QueueProgress(0, List.of()), false);
+        new QueueCommit(0, member.getAssignment(0).epoch(), new QueueProgress(0, List.of()), false);
 
     assertThat(member.sendCommits(List.of(commit, commit, commit))).containsExactly(0, 0);
   }

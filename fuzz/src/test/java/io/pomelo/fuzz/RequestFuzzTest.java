@@ -42,7 +42,7 @@ import io.pomelo.protocol.inspection.ReportFailuresRequest;
 import io.pomelo.protocol.inspection.ResetQueueRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionPageRequest;
-import io.pomelo.protocol.inspection.SuspendGrantsRequest;
+import io.pomelo.protocol.inspection.SuspendAssignmentsRequest;
 import io.pomelo.protocol.inspection.TopicFailures;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.BacklogPolicy;
@@ -243,7 +243,8 @@ class RequestFuzzTest {
         createChange.apply(Action.REDELIVER),
         createChange.apply(Action.RESET),
         createStep(FrameType.GET_FENCING_TOKEN, subscription),
-        createStep(FrameType.SUSPEND_GRANTS, new SuspendGrantsRequest(subscription, 1, true)),
+        createStep(
+            FrameType.SUSPEND_ASSIGNMENTS, new SuspendAssignmentsRequest(subscription, 1, true)),
         createStep(
             FrameType.RESET_QUEUE,
             new ResetQueueRequest(

@@ -200,10 +200,10 @@ final class FailedMessages {
     }
   }
 
-  private void moveDeadLetter(String group, MessageExt letter) {
-    Message copy = MessageCopies.copyDeadLetter(letter, group);
+  private void moveDeadLetter(String group, MessageExt deadLetter) {
+    Message copy = MessageCopies.copyDeadLetter(deadLetter, group);
     // A POP consumer's dead letter names the retry topic from which it was last received.
-    String failedTopic = letter.getProperty(MessageConst.PROPERTY_RETRY_TOPIC);
+    String failedTopic = deadLetter.getProperty(MessageConst.PROPERTY_RETRY_TOPIC);
     for (String topic : mirrorsByTopic.keySet()) {
       if (KeyBuilder.buildPopRetryTopicV1(topic, group).equals(failedTopic)
           || KeyBuilder.buildPopRetryTopicV2(topic, group).equals(failedTopic)) {

@@ -31,7 +31,7 @@ public record BrokerContext(
     ReplicatedLog log,
     RecordReader recordReader,
     LogRetention logRetention,
-    MemoryLedger memory,
+    MemoryAccounting memory,
     Proposer proposer,
     RecordIds recordIds,
     Dispatcher dispatcher) {

@@ -29,7 +29,7 @@ public final class CommandType {
   public static final int SUSPEND_MEMBER = 67;
   public static final int RESUME_MEMBER = 68;
 
-  /** The body is a boolean, whether grants are renewed, and a ChangeProgressRequest. */
+  /** The body is a boolean, whether assignments are renewed, and a ChangeProgressRequest. */
   public static final int CHANGE_PROGRESS = 72;
 
   /** The body is a SubscriptionId. */
@@ -72,8 +72,8 @@ public final class CommandType {
   /** The body is a BeginLeaveRequest. */
   public static final int BEGIN_LEAVE = 208;
 
-  /** The body is a SuspendGrantsRequest. */
-  public static final int SUSPEND_GRANTS = 210;
+  /** The body is a SuspendAssignmentsRequest. */
+  public static final int SUSPEND_ASSIGNMENTS = 210;
 
   /** The body is a ProgressReplacement. */
   public static final int REPLACE_PROGRESS = 211;

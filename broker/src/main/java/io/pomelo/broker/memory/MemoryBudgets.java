@@ -5,7 +5,7 @@ import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
-import io.pomelo.broker.core.MemoryLedger;
+import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
@@ -27,7 +27,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Replicates the memory budget of each node in the group, and gives the smallest to the {@link
- * MemoryLedger}. A stopped node keeps its last budget, since it must replay what happens meanwhile.
+ * MemoryAccounting}. A stopped node keeps its last budget, since it must replay what happens
+ * meanwhile.
  */
 public final class MemoryBudgets implements BrokerComponent {
   private static final String SECTION = "memory-budgets";
@@ -82,17 +83,19 @@ public final class MemoryBudgets implements BrokerComponent {
 
   @Override
   public void collectMetrics(List<MetricSample> samples) {
-    MemoryLedger ledger = context.memory();
+    MemoryAccounting memoryAccounting = context.memory();
     for (MemoryUse use : MemoryUse.values()) {
       samples.add(
           new MetricSample(
-              Metric.STATE_MEMORY_BYTES, use.getLabel(), (double) ledger.getUsedBytes(use)));
-      if (ledger.hasBudget()) {
+              Metric.STATE_MEMORY_BYTES,
+              use.getLabel(),
+              (double) memoryAccounting.getUsedBytes(use)));
+      if (memoryAccounting.hasBudget()) {
         samples.add(
             new MetricSample(
                 Metric.STATE_MEMORY_LIMIT_BYTES,
                 use.getLabel(),
-                (double) ledger.getLimitBytes(use)));
+                (double) memoryAccounting.getLimitBytes(use)));
       }
     }
   }

@@ -7,7 +7,7 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
-import io.pomelo.broker.core.MemoryLedger;
+import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
@@ -227,9 +227,10 @@ public final class QueueTable implements BrokerComponent {
   }
 
   /**
-   * Returns the ledger of the broker, in which the state that follows the queues is accounted too.
+   * Returns the memory accounting of the broker, in which the state that follows the queues is
+   * accounted too.
    */
-  public MemoryLedger getMemory() {
+  public MemoryAccounting getMemory() {
     return context.memory();
   }
 

@@ -2,7 +2,7 @@ package io.pomelo.broker.transaction;
 
 import static io.pomelo.broker.transaction.RowPool.NO_ROW;
 
-import io.pomelo.broker.core.MemoryLedger;
+import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
@@ -35,7 +35,7 @@ final class TransactionMemory {
   /** A lone topic reaches 1/2 of the limit with long backlogs, and 4/5 with short ones. */
   private static final int SHORT_BACKLOG_FACTOR = 4;
 
-  private final MemoryLedger ledger;
+  private final MemoryAccounting memoryAccounting;
   private final QueueTable queues;
   private final HeldMessages messages;
   private final OpenTransactions transactions;
@@ -49,17 +49,17 @@ final class TransactionMemory {
 
   /** Accounts what {@code messages} and {@code transactions} already hold. */
   TransactionMemory(
-      MemoryLedger ledger,
+      MemoryAccounting memoryAccounting,
       QueueTable queues,
       HeldMessages messages,
       OpenTransactions transactions) {
-    this.ledger = ledger;
+    this.memoryAccounting = memoryAccounting;
     this.queues = queues;
     this.messages = messages;
     this.transactions = transactions;
     streamTransactions().forEach(transaction -> countTransaction(transaction, 1));
     streamWaitingMessages().forEach(message -> countWaitingMessage(message, 1));
-    ledger.registerRecount(
+    memoryAccounting.registerRecount(
         MemoryUse.TRANSACTIONS,
         () ->
             streamTransactions().mapToLong(this::computeBytes).sum()
@@ -68,13 +68,13 @@ final class TransactionMemory {
                         .mapToObj(transactions::getProducerGroup)
                         .distinct()
                         .count());
-    ledger.registerRecount(
+    memoryAccounting.registerRecount(
         MemoryUse.WAITING_MESSAGES, () -> MESSAGE_BYTES * streamWaitingMessages().count());
   }
 
   long getUsedBytes() {
-    return ledger.getUsedBytes(MemoryUse.TRANSACTIONS)
-        + ledger.getUsedBytes(MemoryUse.WAITING_MESSAGES);
+    return memoryAccounting.getUsedBytes(MemoryUse.TRANSACTIONS)
+        + memoryAccounting.getUsedBytes(MemoryUse.WAITING_MESSAGES);
   }
 
   /**
@@ -83,15 +83,15 @@ final class TransactionMemory {
    */
   void checkAdmission(String producerGroup, long localLimitBytes) {
     // Without a replicated budget, apply limits nothing, so even plain sends must stop here.
-    if (!ledger.hasBudget() && getUsedBytes() > localLimitBytes) {
+    if (!memoryAccounting.hasBudget() && getUsedBytes() > localLimitBytes) {
       throw newOverload(
           "all open transactions and waiting messages", getUsedBytes(), localLimitBytes);
     }
     if (!producerGroup.isEmpty()) {
       long ownBytes = bytesByProducerGroup.getValue(producerGroup);
       long freeBytes =
-          Math.min(localLimitBytes, ledger.getLimitBytes(MemoryUse.TRANSACTIONS))
-              - ledger.getUsedBytes(MemoryUse.TRANSACTIONS);
+          Math.min(localLimitBytes, memoryAccounting.getLimitBytes(MemoryUse.TRANSACTIONS))
+              - memoryAccounting.getUsedBytes(MemoryUse.TRANSACTIONS);
       long limitBytes =
           Math.max(0, ownBytes + freeBytes) / (PRODUCER_GROUP_FACTOR + 1) * PRODUCER_GROUP_FACTOR;
       if (ownBytes >= limitBytes) {
@@ -105,7 +105,7 @@ final class TransactionMemory {
 
   /** Returns false if the batches that were admitted together have filled the limit. */
   boolean canOpenTransaction() {
-    return ledger.getFreeBytes(MemoryUse.TRANSACTIONS) > 0;
+    return memoryAccounting.getFreeBytes(MemoryUse.TRANSACTIONS) > 0;
   }
 
   /** Returns whether a message of the topic may wait behind {@code keyBacklog} others. */
@@ -113,7 +113,7 @@ final class TransactionMemory {
     long freeBytes =
         formatVersion >= FormatVersion.V3
             ? computeFreeWaitingBytes()
-            : ledger.getFreeBytes(MemoryUse.WAITING_MESSAGES);
+            : memoryAccounting.getFreeBytes(MemoryUse.WAITING_MESSAGES);
     return (long) waitingCountsByTopicId.get(topicId) * MESSAGE_BYTES
         < freeBytes * (keyBacklog < SHORT_BACKLOG ? SHORT_BACKLOG_FACTOR : 1);
   }
@@ -123,8 +123,8 @@ final class TransactionMemory {
    * commits can take a topic beyond its part. That excess refuses no other topic.
    */
   private long computeFreeWaitingBytes() {
-    long limitBytes = ledger.getLimitBytes(MemoryUse.WAITING_MESSAGES);
-    long usedBytes = ledger.getUsedBytes(MemoryUse.WAITING_MESSAGES);
+    long limitBytes = memoryAccounting.getLimitBytes(MemoryUse.WAITING_MESSAGES);
+    long usedBytes = memoryAccounting.getUsedBytes(MemoryUse.WAITING_MESSAGES);
     long maxTopicBytes = limitBytes - limitBytes / (SHORT_BACKLOG_FACTOR + 1);
     if (usedBytes > maxTopicBytes && !waitingCountsByTopicId.isEmpty()) {
       usedBytes -=
@@ -144,7 +144,7 @@ final class TransactionMemory {
     } else {
       bytesByProducerGroup.put(producerGroup, bytes);
     }
-    ledger.addBytes(MemoryUse.TRANSACTIONS, bytes - previousBytes);
+    memoryAccounting.addBytes(MemoryUse.TRANSACTIONS, bytes - previousBytes);
     for (int message = transactions.getFirstMessage(transaction);
         message != NO_ROW;
         message = messages.getNextInTransaction(message)) {
@@ -154,7 +154,7 @@ final class TransactionMemory {
 
   /** Counts a decided message; {@code sign} is 1 when it starts to wait and -1 when it stops. */
   void countWaitingMessage(int message, int sign) {
-    ledger.addBytes(MemoryUse.WAITING_MESSAGES, (long) sign * MESSAGE_BYTES);
+    memoryAccounting.addBytes(MemoryUse.WAITING_MESSAGES, (long) sign * MESSAGE_BYTES);
     TopicMetadata topic =
         queues.findTopic(messages.getQueueId(message), messages.getPosition(message));
     if (topic != null) {

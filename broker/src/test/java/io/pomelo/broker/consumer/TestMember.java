@@ -15,8 +15,8 @@ import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.LeaveGroupRequest;
 import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.consumer.QueueCommit;
-import io.pomelo.protocol.consumer.QueueGrant;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.StreamQueue;
@@ -38,7 +38,7 @@ public final class TestMember {
 
   private final BrokerFixture fixture;
   private final JoinGroupRequest joinRequest;
-  private final NavigableMap<Integer, QueueGrant> grantsByQueueId = new TreeMap<>();
+  private final NavigableMap<Integer, QueueAssignment> assignmentsByQueueId = new TreeMap<>();
   private final Set<Integer> revokedQueueIds = new TreeSet<>();
   private long membershipId;
   private int version;
@@ -99,16 +99,16 @@ public final class TestMember {
   }
 
   public List<Integer> getQueueIds() {
-    return List.copyOf(grantsByQueueId.keySet());
+    return List.copyOf(assignmentsByQueueId.keySet());
   }
 
   public List<Integer> getRevokedQueueIds() {
     return List.copyOf(revokedQueueIds);
   }
 
-  public QueueGrant getGrant(int queueId) {
+  public QueueAssignment getAssignment(int queueId) {
     return Objects.requireNonNull(
-        grantsByQueueId.get(queueId), "queue " + queueId + " is not granted");
+        assignmentsByQueueId.get(queueId), "queue " + queueId + " is not granted");
   }
 
   public AssignmentUpdate sendJoin() {
@@ -125,7 +125,7 @@ public final class TestMember {
         List.of(
             new QueueCommit(
                 queueId,
-                getGrant(queueId).epoch(),
+                getAssignment(queueId).epoch(),
                 new QueueProgress(watermark, List.of(ranges)),
                 false)));
   }
@@ -144,11 +144,17 @@ public final class TestMember {
     sendHeartbeat();
     List<QueueCommit> commits =
         revokedQueueIds.stream()
-            .map(this::getGrant)
-            .map(grant -> new QueueCommit(grant.queueId(), grant.epoch(), grant.progress(), true))
+            .map(this::getAssignment)
+            .map(
+                queueAssignment ->
+                    new QueueCommit(
+                        queueAssignment.queueId(),
+                        queueAssignment.epoch(),
+                        queueAssignment.progress(),
+                        true))
             .toList();
     assertThat(sendCommits(commits)).isEmpty();
-    grantsByQueueId.keySet().removeAll(revokedQueueIds);
+    assignmentsByQueueId.keySet().removeAll(revokedQueueIds);
     revokedQueueIds.clear();
   }
 
@@ -157,7 +163,7 @@ public final class TestMember {
     BeginLeaveRequest request = new BeginLeaveRequest(membershipId, List.of(retainedQueueIds));
     assertThat(fixture.executeRequest(connection, FrameType.BEGIN_LEAVE, request).errorCode())
         .isEqualTo(ErrorCode.NONE);
-    grantsByQueueId.keySet().retainAll(request.retainedQueueIds());
+    assignmentsByQueueId.keySet().retainAll(request.retainedQueueIds());
   }
 
   public void leaveGroup() {
@@ -173,10 +179,13 @@ public final class TestMember {
   public TestStream openStream(int creditBytes) {
     TestStream stream = new TestStream(fixture, membershipId, creditBytes);
     stream.addQueues(
-        grantsByQueueId.values().stream()
+        assignmentsByQueueId.values().stream()
             .map(
-                grant ->
-                    new StreamQueue(grant.queueId(), grant.epoch(), grant.progress().watermark()))
+                queueAssignment ->
+                    new StreamQueue(
+                        queueAssignment.queueId(),
+                        queueAssignment.epoch(),
+                        queueAssignment.progress().watermark()))
             .toArray(StreamQueue[]::new));
     return stream;
   }
@@ -186,8 +195,14 @@ public final class TestMember {
         fixture.executeRequest(connection, type, request).decodeBody(AssignmentUpdate::decode);
     membershipId = update.membershipId();
     version = update.version();
-    update.grants().forEach(grant -> grantsByQueueId.put(grant.queueId(), grant));
-    grantsByQueueId.values().removeIf(grant -> update.deletedTopicIds().contains(grant.topicId()));
+    update
+        .assignedQueues()
+        .forEach(
+            queueAssignment ->
+                assignmentsByQueueId.put(queueAssignment.queueId(), queueAssignment));
+    assignmentsByQueueId
+        .values()
+        .removeIf(queueAssignment -> update.deletedTopicIds().contains(queueAssignment.topicId()));
     revokedQueueIds.addAll(update.revokedQueueIds());
     return update;
   }

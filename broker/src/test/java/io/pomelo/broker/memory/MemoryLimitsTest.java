@@ -6,7 +6,7 @@ import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.TestMember;
-import io.pomelo.broker.core.MemoryLedger;
+import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.consumer.OffsetRange;
@@ -267,7 +267,7 @@ class MemoryLimitsTest {
     fixture.restart();
   }
 
-  private MemoryLedger getLedger() {
+  private MemoryAccounting getLedger() {
     return fixture.getBroker().getMemory();
   }
 

@@ -6,7 +6,7 @@ import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.TestMember;
-import io.pomelo.broker.core.MemoryLedger;
+import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
@@ -48,8 +48,9 @@ class UpgradeAboveLimitsTest {
     fixture.reportBudget(512 << 10);
     fixture.publishCheckpoint();
     fixture.restart();
-    MemoryLedger ledger = fixture.getBroker().getMemory();
-    assertThat(EXCEEDED_USES).allMatch(use -> ledger.getUsedBytes(use) > ledger.getLimitBytes(use));
+    MemoryAccounting memoryAccounting = fixture.getBroker().getMemory();
+    assertThat(EXCEEDED_USES)
+        .allMatch(use -> memoryAccounting.getUsedBytes(use) > memoryAccounting.getLimitBytes(use));
 
     TestMember.joinGroup(fixture, "first", 2, large);
     fixture.newProducer("").send(TestMessage.of(large, "other key", "plain"));
@@ -63,6 +64,6 @@ class UpgradeAboveLimitsTest {
         .decodeBody(body -> body);
     fixture.deleteTopic("large");
 
-    assertThat(EXCEEDED_USES).allMatch(use -> ledger.getUsedBytes(use) == 0);
+    assertThat(EXCEEDED_USES).allMatch(use -> memoryAccounting.getUsedBytes(use) == 0);
   }
 }

@@ -258,35 +258,35 @@ class RetentionServiceTest {
 
   @Test
   void deadLettersAreRetainedUntilTheyAreResolved() {
-    TopicMetadata letters = fixture.createTopic("%DLQ%stock", 1);
-    List.of("0", "1", "2").forEach(body -> producer.send(TestMessage.of(letters, "a", body)));
+    TopicMetadata deadLetters = fixture.createTopic("%DLQ%stock", 1);
+    List.of("0", "1", "2").forEach(body -> producer.send(TestMessage.of(deadLetters, "a", body)));
     advanceAndReclaim(2 * RETENTION_MS);
-    new TestSubscription(fixture, letters, "reader").acknowledgeUpTo(3);
+    new TestSubscription(fixture, deadLetters, "reader").acknowledgeUpTo(3);
     advanceAndReclaim(2 * RETENTION_MS);
-    assertThat(fixture.readBodies(letters.name())).containsExactly("0", "1", "2");
+    assertThat(fixture.readBodies(deadLetters.name())).containsExactly("0", "1", "2");
     assertThat(fixture.getBroker().getConsumers().countUnresolvedDeadLetters())
         .containsExactly(Map.entry("stock", 3L));
 
-    new TestSubscription(fixture, letters, SubscriptionId.RESOLVING_GROUP).acknowledgeUpTo(2);
+    new TestSubscription(fixture, deadLetters, SubscriptionId.RESOLVING_GROUP).acknowledgeUpTo(2);
     advanceAndReclaim(0);
 
-    assertThat(fixture.readBodies(letters.name())).containsExactly("2");
+    assertThat(fixture.readBodies(deadLetters.name())).containsExactly("2");
     assertThat(fixture.getBroker().getConsumers().countUnresolvedDeadLetters())
         .containsExactly(Map.entry("stock", 1L));
   }
 
   @Test
   void droppedDeadLettersDoNotCountAsUnresolved() {
-    TopicMetadata letters =
+    TopicMetadata deadLetters =
         fixture.createTopic(
             "%DLQ%stock", 1, TopicConfig.DEFAULT.withBacklogQuota(0, BacklogPolicy.DROP));
-    producer.send(TestMessage.of(letters, "a", LARGE_BODY));
+    producer.send(TestMessage.of(deadLetters, "a", LARGE_BODY));
     advanceAndReclaim(RETENTION_MS / 2);
-    producer.send(TestMessage.of(letters, "a", "recent"));
+    producer.send(TestMessage.of(deadLetters, "a", "recent"));
     advanceAndReclaim(RETENTION_MS / 2);
     fixture.advanceMs(6000);
 
-    assertThat(fixture.readBodies(letters.name())).containsExactly("recent");
+    assertThat(fixture.readBodies(deadLetters.name())).containsExactly("recent");
     assertThat(fixture.getBroker().getConsumers().countUnresolvedDeadLetters())
         .containsExactly(Map.entry("stock", 1L));
   }

@@ -7,8 +7,8 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
+import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.consumer.QueueCommit;
-import io.pomelo.protocol.consumer.QueueGrant;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.TopicSubscription;
@@ -52,10 +52,13 @@ public record TestSubscription(BrokerEndpoint broker, TopicMetadata topic, Strin
         broker
             .executeRequest(connection, FrameType.JOIN_GROUP, newJoinRequest())
             .decodeBody(AssignmentUpdate::decode);
-    QueueGrant grant = assignment.grants().getFirst();
+    QueueAssignment queueAssignment = assignment.assignedQueues().getFirst();
     QueueCommit commit =
         new QueueCommit(
-            grant.queueId(), grant.epoch(), new QueueProgress(offset, List.of()), false);
+            queueAssignment.queueId(),
+            queueAssignment.epoch(),
+            new QueueProgress(offset, List.of()),
+            false);
     assertThat(
             broker
                 .executeRequest(

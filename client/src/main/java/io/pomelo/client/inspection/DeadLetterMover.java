@@ -84,7 +84,7 @@ final class DeadLetterMover {
                           acknowledgeMessages(consumerGroup, List.of(original))
                               .exceptionallyCompose(
                                   failure ->
-                                      withdrawLetter(
+                                      withdrawDeadLetter(
                                           result.getMessageId(), copy.getTopic(), failure))
                               .thenApply(changed -> result.getMessageId()));
             });
@@ -94,28 +94,30 @@ final class DeadLetterMover {
    * Fails with {@code failure}, with which the original's acknowledgement failed. It first discards
    * the letter if the original is certain to stay unacknowledged.
    */
-  private CompletableFuture<Void> withdrawLetter(String letterId, String topic, Throwable failure) {
+  private CompletableFuture<Void> withdrawDeadLetter(
+      String deadLetterId, String topic, Throwable failure) {
     CompletableFuture<Void> refusal = CompletableFuture.failedFuture(failure);
-    CompletableFuture<Void> refusalWithLetter =
-        LeaderRequests.addAdvice(refusal, "dead letter " + letterId + " was stored");
+    CompletableFuture<Void> refusalWithDeadLetter =
+        LeaderRequests.addAdvice(refusal, "dead letter " + deadLetterId + " was stored");
     if (!(LeaderRequests.unwrapFailure(failure) instanceof RequestException e)
         || e.getErrorCode() != ErrorCode.LIMIT_EXCEEDED
         || e.isOutcomeUnknown()) {
-      return refusalWithLetter;
+      return refusalWithDeadLetter;
     }
     return requests
         .loadView(topic)
         .thenCompose(
             current ->
                 new DeadLetterMover(cluster, current, producer, consumerGroup)
-                    .resolveDeadLetters(List.of(letterId), Resolution.DISCARD))
-        .exceptionallyCompose(discardFailure -> refusalWithLetter)
+                    .resolveDeadLetters(List.of(deadLetterId), Resolution.DISCARD))
+        .exceptionallyCompose(discardFailure -> refusalWithDeadLetter)
         .thenCompose(discarded -> refusal);
   }
 
   CompletableFuture<Void> resolveDeadLetters(List<String> ids, Resolution resolution) {
     if (resolution == Resolution.DISCARD) {
-      return resolveBatches(ids, /* copiesBodies= */ false, letters -> CompletableFuture.allOf());
+      return resolveBatches(
+          ids, /* copiesBodies= */ false, deadLetters -> CompletableFuture.allOf());
     }
     if (resolution == Resolution.REDELIVER) {
       return listSubscriptions()
@@ -130,16 +132,17 @@ final class DeadLetterMover {
                   resolveBatches(
                       ids,
                       /* copiesBodies= */ true,
-                      letters ->
+                      deadLetters ->
                           resolution == Resolution.REPUBLISH
-                              ? republishOriginals(letters, subscriptions)
+                              ? republishOriginals(deadLetters, subscriptions)
                               : sendCopies(
-                                  letters, letter -> createUnverifiedCopy(letter, subscriptions))));
+                                  deadLetters,
+                                  deadLetter -> createUnverifiedCopy(deadLetter, subscriptions))));
     }
     return resolveBatches(
         ids,
         /* copiesBodies= */ true,
-        letters -> sendCopies(letters, DeadLetters::createRepublishedCopy));
+        deadLetters -> sendCopies(deadLetters, DeadLetters::createRepublishedCopy));
   }
 
   private CompletableFuture<Void> resolveBatches(
@@ -167,10 +170,10 @@ final class DeadLetterMover {
     return checkAcknowledgement(RESOLVING_GROUP, copies)
         .thenCompose(
             checked -> delivery.apply(copies.stream().map(DeadLetters::toDeadLetter).toList()))
-        .thenCompose(delivered -> acknowledgeLetters(copies));
+        .thenCompose(delivered -> acknowledgeDeadLetters(copies));
   }
 
-  private CompletableFuture<Void> acknowledgeLetters(List<MessageDetails> copies) {
+  private CompletableFuture<Void> acknowledgeDeadLetters(List<MessageDetails> copies) {
     return LeaderRequests.addAdvice(
         acknowledgeMessages(RESOLVING_GROUP, copies),
         "any dead letter that this command has already redelivered or republished may still be listed");
@@ -181,8 +184,9 @@ final class DeadLetterMover {
     return resolveBatches(
         ids,
         /* copiesBodies= */ true,
-        letters ->
-            sendCopies(letters, letter -> DeadLetters.createRetryCopy(consumerGroup, letter)));
+        deadLetters ->
+            sendCopies(
+                deadLetters, deadLetter -> DeadLetters.createRetryCopy(consumerGroup, deadLetter)));
   }
 
   private CompletableFuture<Void> redeliverOriginals(List<String> ids) {
@@ -190,19 +194,20 @@ final class DeadLetterMover {
   }
 
   /** An original can expire until it is unacknowledged, so it is looked up again afterward. */
-  private CompletableFuture<Void> unacknowledgeOriginals(List<DeadLetter> letters) {
+  private CompletableFuture<Void> unacknowledgeOriginals(List<DeadLetter> deadLetters) {
     Set<QueueName> changedQueues = ConcurrentHashMap.newKeySet();
-    return LeaderRequests.mapEach(letters, letter -> readOriginal(letter, 0))
+    return LeaderRequests.mapEach(deadLetters, deadLetter -> readOriginal(deadLetter, 0))
         .thenCompose(
             originals ->
                 runForEachTopic(
                     originals,
                     (topic, offsets) -> unacknowledgeOffsets(topic, offsets, changedQueues)))
         .thenCompose(
-            changed -> LeaderRequests.runForEach(letters, letter -> readOriginal(letter, 0)))
+            changed ->
+                LeaderRequests.runForEach(deadLetters, deadLetter -> readOriginal(deadLetter, 0)))
         .exceptionallyCompose(
             failure ->
-                resolveRedelivered(letters, changedQueues)
+                resolveRedelivered(deadLetters, changedQueues)
                     .thenCompose(
                         remaining ->
                             needsCopies(failure)
@@ -221,28 +226,29 @@ final class DeadLetterMover {
    * Resolves the letters that have an original in {@code changedQueues}, and returns the others.
    */
   private CompletableFuture<List<DeadLetter>> resolveRedelivered(
-      List<DeadLetter> letters, Set<QueueName> changedQueues) {
+      List<DeadLetter> deadLetters, Set<QueueName> changedQueues) {
     if (changedQueues.isEmpty()) {
-      return CompletableFuture.completedFuture(letters);
+      return CompletableFuture.completedFuture(deadLetters);
     }
-    return LeaderRequests.mapEach(letters, letter -> hasOriginalIn(letter, changedQueues))
+    return LeaderRequests.mapEach(
+            deadLetters, deadLetter -> hasOriginalIn(deadLetter, changedQueues))
         .thenCompose(
             results -> {
               List<MessageDetails> redelivered = new ArrayList<>();
               List<DeadLetter> remaining = new ArrayList<>();
-              for (int index = 0; index < letters.size(); index++) {
+              for (int index = 0; index < deadLetters.size(); index++) {
                 if (results.get(index)) {
-                  redelivered.add(letters.get(index).copy());
+                  redelivered.add(deadLetters.get(index).copy());
                 } else {
-                  remaining.add(letters.get(index));
+                  remaining.add(deadLetters.get(index));
                 }
               }
-              return acknowledgeLetters(redelivered).thenApply(resolved -> remaining);
+              return acknowledgeDeadLetters(redelivered).thenApply(resolved -> remaining);
             });
   }
 
-  private CompletableFuture<Boolean> hasOriginalIn(DeadLetter letter, Set<QueueName> queues) {
-    return readOriginal(letter, 0)
+  private CompletableFuture<Boolean> hasOriginalIn(DeadLetter deadLetter, Set<QueueName> queues) {
+    return readOriginal(deadLetter, 0)
         .thenApply(original -> queues.contains(new QueueName(original.topic(), original.queue())))
         .exceptionallyCompose(
             failure ->
@@ -255,7 +261,8 @@ final class DeadLetterMover {
    * Redelivers copies instead of originals that failed with {@code failure}, if the group's members
    * will read them.
    */
-  private CompletableFuture<Void> replaceOriginals(List<DeadLetter> letters, Throwable failure) {
+  private CompletableFuture<Void> replaceOriginals(
+      List<DeadLetter> deadLetters, Throwable failure) {
     return listSubscriptions()
         .thenCompose(
             subscriptions ->
@@ -266,7 +273,9 @@ final class DeadLetterMover {
             isRead ->
                 isRead
                     ? redeliverCopies(
-                        letters.stream().map(letter -> letter.copy().messageId()).toList())
+                        deadLetters.stream()
+                            .map(deadLetter -> deadLetter.copy().messageId())
+                            .toList())
                     : LeaderRequests.addAdvice(
                         CompletableFuture.failedFuture(failure),
                         "the dead letter is still listed: redeliver it while consumers of version 0.2 or later run, or republish it"));
@@ -312,13 +321,13 @@ final class DeadLetterMover {
    * operator's permissions.
    */
   private CompletableFuture<?> republishOriginals(
-      List<DeadLetter> letters, List<SubscriptionTotals> subscriptions) {
+      List<DeadLetter> deadLetters, List<SubscriptionTotals> subscriptions) {
     CompletableFuture<List<MessageDetails>> verified =
         LeaderRequests.mapEach(
-            letters,
-            letter ->
-                readOriginal(letter, Limits.MAX_BODY_BYTES)
-                    .thenApply(original -> verifyOriginal(letter, original, subscriptions)));
+            deadLetters,
+            deadLetter ->
+                readOriginal(deadLetter, Limits.MAX_BODY_BYTES)
+                    .thenApply(original -> verifyOriginal(deadLetter, original, subscriptions)));
     return LeaderRequests.addAdvice(
             verified,
             "consumers can forge dead letters, so check this one before republishing it with --unverified")
@@ -333,13 +342,13 @@ final class DeadLetterMover {
 
   /** The content cannot be verified without the original, but the topic can. */
   private static Message createUnverifiedCopy(
-      DeadLetter letter, List<SubscriptionTotals> subscriptions) {
-    Message copy = DeadLetters.createRepublishedCopy(letter);
+      DeadLetter deadLetter, List<SubscriptionTotals> subscriptions) {
+    Message copy = DeadLetters.createRepublishedCopy(deadLetter);
     if (!isSubscribed(copy.getTopic(), subscriptions)) {
       throw new PomeloException(
           ErrorCode.INVALID_ARGUMENT,
           "dead letter %s names topic '%s', to which its consumer group does not subscribe"
-              .formatted(letter.copy().messageId(), copy.getTopic()));
+              .formatted(deadLetter.copy().messageId(), copy.getTopic()));
     }
     return copy;
   }
@@ -349,20 +358,21 @@ final class DeadLetterMover {
   }
 
   private static MessageDetails verifyOriginal(
-      DeadLetter letter, MessageDetails original, List<SubscriptionTotals> subscriptions) {
+      DeadLetter deadLetter, MessageDetails original, List<SubscriptionTotals> subscriptions) {
     DeadLetters.checkVisible(original);
-    if (!original.topic().equals(letter.topic()) || !isSubscribed(letter.topic(), subscriptions)) {
+    if (!original.topic().equals(deadLetter.topic())
+        || !isSubscribed(deadLetter.topic(), subscriptions)) {
       throw new PomeloException(
           ErrorCode.INVALID_ARGUMENT,
           "dead letter %s names topic '%s', but its consumer group does not receive message %s from there"
-              .formatted(letter.copy().messageId(), letter.topic(), original.messageId()));
+              .formatted(deadLetter.copy().messageId(), deadLetter.topic(), original.messageId()));
     }
     return original;
   }
 
-  private CompletableFuture<MessageDetails> readOriginal(DeadLetter letter, int maxBodyBytes) {
+  private CompletableFuture<MessageDetails> readOriginal(DeadLetter deadLetter, int maxBodyBytes) {
     return messages.readMessage(
-        view, DeadLetters.checkOrigin(letter, letter.originalMessageId()), maxBodyBytes);
+        view, DeadLetters.checkOrigin(deadLetter, deadLetter.originalMessageId()), maxBodyBytes);
   }
 
   private CompletableFuture<List<SubscriptionTotals>> listSubscriptions() {
@@ -445,7 +455,8 @@ final class DeadLetterMover {
     return requests.retryAfterSeal(
         sealedQueues.isEmpty()
             ? change.get()
-            : GrantSuspension.runSuspended(requests, consumerGroup, topic, sealedQueues, change),
+            : AssignmentSuspension.runSuspended(
+                requests, consumerGroup, topic, sealedQueues, change),
         topic,
         current -> unacknowledgeOffsets(current, offsets, changedQueues));
   }

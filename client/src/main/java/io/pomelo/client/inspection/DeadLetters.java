@@ -84,7 +84,7 @@ final class DeadLetters {
   static DeadLetter toDeadLetter(MessageDetails copy) {
     MessageOrigin origin = MessageOrigin.fromProperties(copy.properties());
     return origin == null
-        ? RocketMqLetters.toDeadLetter(copy)
+        ? RocketMqDeadLetters.toDeadLetter(copy)
         : new DeadLetter(
             copy, origin.topic(), origin.messageId(), origin.failureCount(), origin.failure());
   }
@@ -113,20 +113,21 @@ final class DeadLetters {
     }
   }
 
-  static Message createRepublishedCopy(DeadLetter letter) {
+  static Message createRepublishedCopy(DeadLetter deadLetter) {
     return copyMessage(
-        letter.copy(),
-        checkOrigin(letter, letter.topic()),
-        RocketMqLetters.resetAttempts(
-            MessageOrigin.removeOriginProperties(letter.copy().properties())));
+        deadLetter.copy(),
+        checkOrigin(deadLetter, deadLetter.topic()),
+        RocketMqDeadLetters.resetAttempts(
+            MessageOrigin.removeOriginProperties(deadLetter.copy().properties())));
   }
 
   /** The handler sees the original's topic and id, and has all its attempts again. */
-  static Message createRetryCopy(String consumerGroup, DeadLetter letter) {
-    Map<String, String> properties = RocketMqLetters.resetAttempts(letter.copy().properties());
+  static Message createRetryCopy(String consumerGroup, DeadLetter deadLetter) {
+    Map<String, String> properties =
+        RocketMqDeadLetters.resetAttempts(deadLetter.copy().properties());
     MessageOrigin origin = MessageOrigin.fromProperties(properties);
     return copyMessage(
-        letter.copy(),
+        deadLetter.copy(),
         TopicNames.getRetryTopic(consumerGroup),
         origin == null
             ? properties
@@ -136,11 +137,11 @@ final class DeadLetters {
   }
 
   /** Returns {@code field}, which describes the original of {@code letter}, unless it is empty. */
-  static String checkOrigin(DeadLetter letter, String field) {
+  static String checkOrigin(DeadLetter deadLetter, String field) {
     if (field.isEmpty()) {
       throw new PomeloException(
           ErrorCode.INVALID_ARGUMENT,
-          "dead letter " + letter.copy().messageId() + " does not name its original");
+          "dead letter " + deadLetter.copy().messageId() + " does not name its original");
     }
     return field;
   }

@@ -102,7 +102,7 @@ public final class SubscriptionReset {
   }
 
   private CompletableFuture<Void> resetSuspended(List<QueueMetadata> replayedQueues) {
-    return GrantSuspension.runSuspended(
+    return AssignmentSuspension.runSuspended(
         requests,
         subscription.consumerGroup(),
         topic,
@@ -144,7 +144,7 @@ public final class SubscriptionReset {
   private CompletableFuture<Void> checkBelowVersion3(
       int groupId, Supplier<CompletableFuture<Void>> check) {
     return recoverBelowVersion3(
-        GrantSuspension.checkSupport(requests, subscription, groupId), check);
+        AssignmentSuspension.checkSupport(requests, subscription, groupId), check);
   }
 
   private static <T> CompletableFuture<T> recoverBelowVersion3(

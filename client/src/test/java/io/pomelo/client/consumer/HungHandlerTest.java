@@ -80,7 +80,7 @@ class HungHandlerTest {
   }
 
   @Test
-  void newGrantWaitsOnlyWithTheKeyOfTheCall() {
+  void newAssignmentWaitsOnlyWithTheKeyOfTheCall() {
     runDuringHungCall(
         () -> {
           fixture.advanceMs(2000);

@@ -99,7 +99,7 @@ class RandomFaultTest {
     }
     IntStream.range(0, 3).forEach(brokers::resumeNode);
     fixture.advanceMs(10_000);
-    IntStream.range(0, QUEUE_COUNT).forEach(this::grantIfReleased);
+    IntStream.range(0, QUEUE_COUNT).forEach(this::assignIfReleased);
     fixture.advanceMs(60_000);
 
     assertThat(violations).isEmpty();
@@ -146,13 +146,13 @@ class RandomFaultTest {
       case 2 -> brokers.pauseNode(random.nextInt(3));
       case 3, 4 -> brokers.revokeQueue(random.nextInt(QUEUE_COUNT));
       case 5, 6, 7, 8, 9 -> brokers.resumeNode(random.nextInt(3));
-      default -> grantIfReleased(random.nextInt(QUEUE_COUNT));
+      default -> assignIfReleased(random.nextInt(QUEUE_COUNT));
     }
   }
 
-  private void grantIfReleased(int queueId) {
+  private void assignIfReleased(int queueId) {
     if (brokers.hasMember() && !brokers.isGranted(queueId)) {
-      brokers.grantQueue(queueId);
+      brokers.assignQueue(queueId);
     }
   }
 

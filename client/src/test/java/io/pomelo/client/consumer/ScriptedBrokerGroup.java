@@ -19,9 +19,9 @@ import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.OpenStreamRequest;
+import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.consumer.QueueCommit;
 import io.pomelo.protocol.consumer.QueueDescription;
-import io.pomelo.protocol.consumer.QueueGrant;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.UpdateStreamRequest;
 import io.pomelo.protocol.frame.ClientConnection;
@@ -57,8 +57,9 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
- * Three in-memory replicas that serve one member the topic "orders". The test decides on grants,
- * revocations and expiry. Nothing is filtered, as if all tag hashes and key hashes collided.
+ * Three in-memory replicas that serve one member the topic "orders". The test decides on
+ * assignments, revocations and expiry. Nothing is filtered, as if all tag hashes and key hashes
+ * collided.
  */
 final class ScriptedBrokerGroup {
   static final int QUEUE_COUNT = 2;
@@ -191,7 +192,7 @@ final class ScriptedBrokerGroup {
     this.refusesJoins = refusesJoins;
   }
 
-  void grantQueue(int queueId) {
+  void assignQueue(int queueId) {
     StoredQueue queue = queues.get(queueId);
     queue.granted = true;
     queue.revoked = false;
@@ -201,7 +202,7 @@ final class ScriptedBrokerGroup {
   /** Acts as an operator who resets the subscription in one queue. */
   void resetQueue(int queueId, long offset) {
     queues.get(queueId).progress = new QueueProgress(offset, List.of());
-    grantQueue(queueId);
+    assignQueue(queueId);
   }
 
   /** Acts as an operator who dead-letters a message that the member has not reported. */
@@ -209,7 +210,7 @@ final class ScriptedBrokerGroup {
     queues.get(queueId).progress =
         getProgress(queueId)
             .mergeWith(new QueueProgress(0, List.of(new OffsetRange(offset, offset + 1))));
-    grantQueue(queueId);
+    assignQueue(queueId);
   }
 
   void revokeQueue(int queueId) {
@@ -316,7 +317,7 @@ final class ScriptedBrokerGroup {
       joined = true;
       membershipId++;
       version = 0;
-      IntStream.range(0, QUEUE_COUNT).forEach(this::grantQueue);
+      IntStream.range(0, QUEUE_COUNT).forEach(this::assignQueue);
     }
     return describeAssignment(membershipId);
   }
@@ -330,7 +331,7 @@ final class ScriptedBrokerGroup {
         version,
         LEASE_MS,
         ownedIds.stream()
-            .map(id -> new QueueGrant(0, id, queues.get(id).epoch, getProgress(id), false))
+            .map(id -> new QueueAssignment(0, id, queues.get(id).epoch, getProgress(id), false))
             .toList(),
         ownedIds.stream().filter(id -> queues.get(id).revoked).toList(),
         List.of(),

@@ -173,7 +173,7 @@ class DeliveryAttemptTest extends RawConsumerScenario {
   }
 
   @Test
-  void acknowledgementUnderAReplacedGrantIsRefused() {
+  void acknowledgementUnderAReplacedAssignmentIsRefused() {
     RawConsumer consumer = startConsumer(0);
     sendMessage("a", "created");
     consumer.acknowledgeMessage(consumer.receiveMessage());

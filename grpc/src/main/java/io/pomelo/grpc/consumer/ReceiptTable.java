@@ -78,8 +78,8 @@ final class ReceiptTable {
   }
 
   /**
-   * Returns the receipt if an acknowledgement can take effect. One whose grant is lost ends only
-   * now, so that this node delivers no second copy while the client works on the first.
+   * Returns the receipt if an acknowledgement can take effect. One whose assignment is lost ends
+   * only now, so that this node delivers no second copy while the client works on the first.
    */
   @Nullable Receipt findReceipt(String handle) {
     Receipt receipt = receiptsByHandle.get(handle);
@@ -196,7 +196,9 @@ final class ReceiptTable {
     return validity;
   }
 
-  /** Without its lease, a member learns only from the leader whether it still has the grant. */
+  /**
+   * Without its lease, a member learns only from the leader whether it still has the assignment.
+   */
   private void confirmGrant(
       DeferredCall handlerCall, BooleanSupplier isAbandoned, CompletableFuture<Boolean> validity) {
     if (handlerCall.isGrantLost() || isAbandoned.getAsBoolean()) {

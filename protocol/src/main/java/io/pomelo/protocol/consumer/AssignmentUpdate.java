@@ -7,8 +7,8 @@ import java.util.List;
 
 /**
  * The response to JOIN_GROUP and HEARTBEAT. If {@code version} is above the client's known version,
- * the client processes the grants whose epoch is above the known version, then the revocations and
- * deletions. Otherwise it only renews the lease.
+ * the client processes the assignments whose epoch is above the known version, then the revocations
+ * and deletions. Otherwise it only renews the lease.
  *
  * <p>A member owns a queue until it releases it or the membership ends. A client whose lease has
  * ended therefore stops dispatching but keeps its state, and continues if a heartbeat succeeds.
@@ -18,16 +18,16 @@ import java.util.List;
  * @param leaseMs how long the client may dispatch, on a monotonic clock, from when it <em>sent</em>
  *     the request
  * @param revokedQueueIds all owned queues that await release, possibly including some of {@code
- *     grants}. Stop dispatching them, wait for their running handlers, and commit with {@link
- *     QueueCommit#release}. Ignore an id that is already released.
+ *     assignedQueues}. Stop dispatching them, wait for their running handlers, and commit with
+ *     {@link QueueCommit#release}. Ignore an id that is already released.
  * @param deletedTopicIds all of the member's topics that no longer exist; drop their queues
- * @param metadataVersion the group's version, which has the queues of all {@code grants}
+ * @param metadataVersion the group's version, which has the queues of all {@code assignedQueues}
  */
 public record AssignmentUpdate(
     long membershipId,
     int version,
     int leaseMs,
-    List<QueueGrant> grants,
+    List<QueueAssignment> assignedQueues,
     List<Integer> revokedQueueIds,
     List<Integer> deletedTopicIds,
     long metadataVersion)
@@ -37,7 +37,7 @@ public record AssignmentUpdate(
     target.writeLong(membershipId);
     Wire.writeVarInt(target, version);
     Wire.writeVarInt(target, leaseMs);
-    Wire.writeList(target, grants);
+    Wire.writeList(target, assignedQueues);
     Wire.writeList(target, revokedQueueIds, Wire::writeVarInt);
     Wire.writeList(target, deletedTopicIds, Wire::writeVarInt);
     Wire.writeVarLong(target, metadataVersion);
@@ -48,7 +48,7 @@ public record AssignmentUpdate(
         source.readLong(),
         Wire.readVarInt(source),
         Wire.readVarInt(source),
-        Wire.readList(source, QueueGrant::decode),
+        Wire.readList(source, QueueAssignment::decode),
         Wire.readList(source, Wire::readVarInt),
         Wire.readList(source, Wire::readVarInt),
         Wire.readVarLong(source));

@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * BEGIN_LEAVE: releases the queues of a closing member that still waits for handler calls, and
- * grants it no further one. Send it after committing their final progress, and again when fewer
+ * assigns it no further one. Send it after committing their final progress, and again when fewer
  * queues are retained. The response is empty, or UNSUPPORTED_REQUEST below format version 2.
  *
  * @param retainedQueueIds the queues with running calls, which the member keeps

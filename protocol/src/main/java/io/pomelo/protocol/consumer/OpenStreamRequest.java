@@ -7,7 +7,7 @@ import io.pomelo.protocol.Wire;
 /**
  * OPEN_STREAM: opens a delivery stream without queues. The response is empty, REPLICA_UNAVAILABLE
  * or UNKNOWN_MEMBER; updates may be pipelined behind the request. A replica that has not yet
- * applied the join or a grant accepts it, and delivers once it has.
+ * applied the join or an assignment accepts it, and delivers once it has.
  *
  * <p>A membership has at most one stream on a replica: a new one closes the previous one. A stream
  * ends with its connection. Choosing follower number {@code membershipId % followerCount} spreads
@@ -15,7 +15,7 @@ import io.pomelo.protocol.Wire;
  *
  * @param streamId chosen by the client, and never reused on the connection
  * @param membershipId {@link FetchRequest#NO_MEMBERSHIP} opens a reader's stream, which may add any
- *     queue without a grant. A replica has few of them, and refuses more with OVERLOADED.
+ *     queue without an assignment. A replica has few of them, and refuses more with OVERLOADED.
  * @param creditBytes the initial credit. Each delivered record costs its size, whether or not the
  *     client uses it. The broker sends while the credit is positive, so it may overdraw by one
  *     record, and by the disk reads in flight: at most four, each of 512 KiB plus one record.

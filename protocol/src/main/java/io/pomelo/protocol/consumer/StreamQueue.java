@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 
-/** A queue to deliver from {@code offset}, under the grant with {@code epoch}. */
+/** A queue to deliver from {@code offset}, under the assignment with {@code epoch}. */
 public record StreamQueue(int queueId, int epoch, long offset) implements Encodable {
   @Override
   public void encode(ByteBuf target) {

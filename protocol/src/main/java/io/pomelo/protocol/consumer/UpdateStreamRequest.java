@@ -11,7 +11,7 @@ import java.util.List;
  * stream.
  *
  * @param removedQueueIds queues to pause. Released and deleted queues are removed automatically.
- * @param addedQueues queues to start, or to reposition. A grant that has ended is ignored.
+ * @param addedQueues queues to start, or to reposition. An assignment that has ended is ignored.
  */
 public record UpdateStreamRequest(
     int streamId, int creditBytes, List<Integer> removedQueueIds, List<StreamQueue> addedQueues)

@@ -8,7 +8,7 @@ import io.pomelo.protocol.Wire;
 /**
  * A message that a consumer retries in place, and that the later messages of its key wait for.
  *
- * @param epoch of the grant under which the consumer received it
+ * @param epoch of the assignment under which the consumer received it
  */
 public record BlockingMessage(
     int queueId, int epoch, long offset, long position, String key, HandlerFailure failure)

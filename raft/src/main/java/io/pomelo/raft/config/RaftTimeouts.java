@@ -17,19 +17,25 @@ public final class RaftTimeouts {
   /** A replica whose log write has been running this long neither leads nor campaigns. */
   public static final long DISK_STALL_MS = 1000;
 
-  /** A leader whose disk has been much slower than its followers' for this long hands over. */
+  /**
+   * A leader whose disk has been much slower than its followers' for this long transfers its
+   * leadership.
+   */
   public static final long SLOW_DISK_MS = 1000;
 
   /** Replaces that while acknowledgements wait for the slow disk. */
   public static final long URGENT_SLOW_DISK_MS = 400;
 
   /**
-   * A node hands over because of its disk's speed at most this often. All disks may be slow, or
-   * leading may be what makes one slow, and leadership would then rotate without end.
+   * A node transfers its leadership because of its disk's speed at most this often. All disks may
+   * be slow, or leading may be what makes one slow, and leadership would then rotate without end.
    */
-  public static final long DISK_HANDOVER_INTERVAL_MS = 60_000;
+  public static final long DISK_TRANSFER_INTERVAL_MS = 60_000;
 
-  /** A leader whose disk holds up acknowledgements for this long hands over in any case. */
+  /**
+   * A leader whose disk holds up acknowledgements for this long transfers its leadership in any
+   * case.
+   */
   public static final long MAX_DISK_WAIT_MS = 3000;
 
   /**

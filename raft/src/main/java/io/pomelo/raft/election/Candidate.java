@@ -128,11 +128,12 @@ public final class Candidate implements RoleState {
     if (membership.computeMajorityValue(voter -> grants.containsKey(voter) ? 1 : 0) == 0) {
       group.setMembership(
           new Membership(
-              membership.voters().stream().map(this::findGrant).toList(), membership.learnerIds()));
+              membership.voters().stream().map(this::findAssignment).toList(),
+              membership.learnerIds()));
     }
   }
 
-  private Voter findGrant(Voter voter) {
+  private Voter findAssignment(Voter voter) {
     return grants.containsKey(voter)
         ? voter
         : grants.keySet().stream()

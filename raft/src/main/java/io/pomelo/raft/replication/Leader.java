@@ -39,7 +39,7 @@ public final class Leader implements RoleState {
   private final RoleTransitions roles;
   private final Quorum quorum;
   private final ClockSkewMonitor clockSkewMonitor;
-  private final DiskHandoverPolicy diskHandover;
+  private final DiskTransferPolicy diskTransfer;
   private final CommitPacer pacer;
   private final PacingInterval pacingInterval = new PacingInterval();
   private final VersionNegotiation versionNegotiation;
@@ -76,7 +76,7 @@ public final class Leader implements RoleState {
     this.roles = roles;
     quorum = new Quorum(context, log, group, positions, messenger, roles, verifiedRestoreIds);
     clockSkewMonitor = new ClockSkewMonitor(context);
-    diskHandover = new DiskHandoverPolicy(context, log, positions, health, quorum);
+    diskTransfer = new DiskTransferPolicy(context, log, positions, health, quorum);
     pacer = new CommitPacer(readMonotonicNanos());
     versionNegotiation = new VersionNegotiation(context, log, persistentState, group, this);
     openEntry = context.environment().allocator().buffer();
@@ -210,7 +210,7 @@ public final class Leader implements RoleState {
     quorum.completeConfirmations();
     replicateLog();
     positions.setCatchUpPosition(quorum.computeCatchUpPosition());
-    diskHandover.measureDisks();
+    diskTransfer.measureDisks();
     if (context.getTimeMs() >= nextMaintenanceTimeMs) {
       nextMaintenanceTimeMs = context.getTimeMs() + RaftTimeouts.HEARTBEAT_INTERVAL_MS;
       maintainLogClock();
@@ -243,13 +243,13 @@ public final class Leader implements RoleState {
       if (!transferLeadership(GroupView.NO_NODE, reason)) {
         stepDown(reason);
       }
-    } else if (diskHandover.isStallHandoverDue()) {
-      handOverForDisk("its disk is stalled");
+    } else if (diskTransfer.isStallTransferDue()) {
+      transferForDisk("its disk is stalled");
     } else if (quorum.getReplicators().stream().anyMatch(Replicator::hasReadFailure)) {
       String reason = "it cannot read entries that a follower needs";
       // If the damaged entry is uncommitted, the followers can elect a leader without it.
-      if (diskHandover.isReadHandoverAllowed() && transferLeadership(GroupView.NO_NODE, reason)) {
-        diskHandover.recordReadHandover();
+      if (diskTransfer.isReadTransferAllowed() && transferLeadership(GroupView.NO_NODE, reason)) {
+        diskTransfer.recordReadTransfer();
       } else if (health.isBlockedByDamage()) {
         stepDown(reason);
       }
@@ -257,14 +257,14 @@ public final class Leader implements RoleState {
       transferLeadership(GroupView.NO_NODE, "it waits for a repair");
     } else if (health.isDiskFull()) {
       transferLeadership(GroupView.NO_NODE, "its disk is full");
-    } else if (diskHandover.isSlowDiskHandoverDue()) {
-      handOverForDisk("its disk is much slower than its followers'");
+    } else if (diskTransfer.isSlowDiskTransferDue()) {
+      transferForDisk("its disk is much slower than its followers'");
     }
   }
 
-  private void handOverForDisk(String reason) {
+  private void transferForDisk(String reason) {
     if (transferLeadership(GroupView.NO_NODE, reason)) {
-      diskHandover.recordHandover();
+      diskTransfer.recordTransfer();
     }
   }
 

@@ -12,8 +12,8 @@ public final class LocalHealth {
   private final ReplicaOptions options;
   private boolean isBlockedByDamage;
   private boolean isAtDiskBudget;
-  private long nextHandoverTimeMs;
-  private long nextReadHandoverTimeMs;
+  private long nextTransferTimeMs;
+  private long nextReadTransferTimeMs;
   private long backlogDelayMs = StateMachine.UNKNOWN_DELAY;
   private long diskCapacityBytes = Long.MAX_VALUE;
 
@@ -67,20 +67,20 @@ public final class LocalHealth {
   }
 
   /** Returns when this node may next give up leadership because its disk is slow. */
-  public long getNextHandoverTimeMs() {
-    return nextHandoverTimeMs;
+  public long getNextTransferTimeMs() {
+    return nextTransferTimeMs;
   }
 
-  public void setNextHandoverTimeMs(long timeMs) {
-    nextHandoverTimeMs = timeMs;
+  public void setNextTransferTimeMs(long timeMs) {
+    nextTransferTimeMs = timeMs;
   }
 
   /** Returns when this node may next give up leadership because it cannot read an old entry. */
-  public long getNextReadHandoverTimeMs() {
-    return nextReadHandoverTimeMs;
+  public long getNextReadTransferTimeMs() {
+    return nextReadTransferTimeMs;
   }
 
-  public void setNextReadHandoverTimeMs(long timeMs) {
-    nextReadHandoverTimeMs = timeMs;
+  public void setNextReadTransferTimeMs(long timeMs) {
+    nextReadTransferTimeMs = timeMs;
   }
 }

@@ -63,9 +63,9 @@ class FailureCopyTest extends Scenario {
 
   @Test
   void retryOfADeadLetterKeepsItsOriginProperties() throws Exception {
-    Message letter = createMessage("letter");
-    createOriginProperties().forEach(letter::putUserProperty);
-    producer.send(letter);
+    Message deadLetter = createMessage("letter");
+    createOriginProperties().forEach(deadLetter::putUserProperty);
+    producer.send(deadLetter);
 
     List<ReceivedMessage> attempts = failUntilDeadLettered();
 

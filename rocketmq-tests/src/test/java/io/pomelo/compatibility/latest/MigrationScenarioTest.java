@@ -413,10 +413,10 @@ class MigrationScenarioTest extends Scenario {
     consumer.setConsumeFromWhere(ConsumeFromWhere.CONSUME_FROM_FIRST_OFFSET);
     consumer.unsubscribe(topic);
     consumer.subscribe("%DLQ%" + group, "*");
-    List<MessageExt> letters = consumeConcurrently(consumer);
-    awaitBodies(letters, List.of("first", "second"));
-    assertThat(letters)
-        .extracting(letter -> letter.getProperty(MessageConst.PROPERTY_RETRY_TOPIC))
+    List<MessageExt> deadLetters = consumeConcurrently(consumer);
+    awaitBodies(deadLetters, List.of("first", "second"));
+    assertThat(deadLetters)
+        .extracting(deadLetter -> deadLetter.getProperty(MessageConst.PROPERTY_RETRY_TOPIC))
         .containsExactly(topic, topic);
   }
 

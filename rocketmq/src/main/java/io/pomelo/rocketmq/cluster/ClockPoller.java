@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the clocks of the other nodes of this broker group into a {@link GroupClock}. */
+/** Reads the clocks of the other nodes of this broker group into a {@link MedianWallClock}. */
 final class ClockPoller {
   private final Gateway gateway;
-  private final GroupClock clock;
+  private final MedianWallClock clock;
   private final ArrayDeque<CompletableFuture<Void>> waitingCalls = new ArrayDeque<>();
   private boolean isPolling;
   private boolean hasPolled;
 
-  ClockPoller(Gateway gateway, GroupClock clock) {
+  ClockPoller(Gateway gateway, MedianWallClock clock) {
     this.gateway = gateway;
     this.clock = clock;
   }

@@ -44,7 +44,7 @@ public final class Gateway {
   private final HostAddress storeHost;
   private final PeriodicTask metadataRefresh;
   private final Map<String, LocalTopic> topicsByName = new HashMap<>();
-  private final GroupClock clock;
+  private final MedianWallClock clock;
   private final ClockPoller clockPoller;
   private final TopicNamespaces namespaces = new TopicNamespaces(this);
   private final OffsetBases offsetBases = new OffsetBases(this);
@@ -62,7 +62,7 @@ public final class Gateway {
     this.groupId = groupId;
     this.storeHost = storeHost;
     metadataCache = cluster.getMetadataCache();
-    clock = new GroupClock(cluster.getRuntime().getClock());
+    clock = new MedianWallClock(cluster.getRuntime().getClock());
     clockPoller = new ClockPoller(this, clock);
     metadataRefresh =
         new PeriodicTask(

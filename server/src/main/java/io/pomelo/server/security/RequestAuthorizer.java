@@ -35,7 +35,7 @@ import io.pomelo.protocol.inspection.ReportFailuresRequest;
 import io.pomelo.protocol.inspection.ResetQueueRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionPageRequest;
-import io.pomelo.protocol.inspection.SuspendGrantsRequest;
+import io.pomelo.protocol.inspection.SuspendAssignmentsRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
@@ -192,8 +192,8 @@ public final class RequestAuthorizer {
               page -> checkGroupVisible(page.subscription().consumerGroup()));
       case CHANGE_PROGRESS ->
           checkProgressChange(source -> ChangeProgressRequest.decode(source).subscription());
-      case SUSPEND_GRANTS ->
-          checkProgressChange(source -> SuspendGrantsRequest.decode(source).subscription());
+      case SUSPEND_ASSIGNMENTS ->
+          checkProgressChange(source -> SuspendAssignmentsRequest.decode(source).subscription());
       case RESET_QUEUE ->
           checkProgressChange(source -> ResetQueueRequest.decode(source).subscription());
       case GET_FENCING_TOKEN -> checkBody(SubscriptionId::decode, this::checkFencingToken);

@@ -60,7 +60,7 @@ import io.pomelo.protocol.inspection.ReportFailuresRequest;
 import io.pomelo.protocol.inspection.ResetQueueRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionPageRequest;
-import io.pomelo.protocol.inspection.SuspendGrantsRequest;
+import io.pomelo.protocol.inspection.SuspendAssignmentsRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
@@ -508,7 +508,8 @@ class AuthorizationTest {
         FrameType.CHANGE_PROGRESS,
         new ChangeProgressRequest(
             subscription, false, ChangeProgressRequest.Action.RESET, List.of()));
-    bodies.put(FrameType.SUSPEND_GRANTS, new SuspendGrantsRequest(subscription, 1, false));
+    bodies.put(
+        FrameType.SUSPEND_ASSIGNMENTS, new SuspendAssignmentsRequest(subscription, 1, false));
     bodies.put(
         FrameType.RESET_QUEUE,
         new ResetQueueRequest(

@@ -140,12 +140,12 @@ class InspectionAuthorizationTest {
     subscribeGroup();
     cluster.admin.createTopic(TopicNames.getDeadLetterTopic(group), 1, TopicSettings.NONE);
     String otherTopic = cluster.createTopic();
-    List<String> letter = forgeDeadLetter(otherTopic, "");
+    List<String> deadLetter = forgeDeadLetter(otherTopic, "");
     DeadLetterAdmin operator = cluster.admin.getDeadLetters();
 
     assertFailsWith(
         INVALID_ARGUMENT,
-        () -> operator.resolveDeadLetters(group, letter, Resolution.REPUBLISH_UNVERIFIED));
+        () -> operator.resolveDeadLetters(group, deadLetter, Resolution.REPUBLISH_UNVERIFIED));
 
     assertThat(readBodies(otherTopic)).isEmpty();
     assertThat(operator.listDeadLetters(group, MessageQuery.ALL, 10)).hasSize(1);
@@ -156,7 +156,7 @@ class InspectionAuthorizationTest {
   }
 
   private List<String> forgeDeadLetter(String originTopic, String originalId) {
-    Message letter =
+    Message deadLetter =
         Message.builder(TopicNames.getDeadLetterTopic(group))
             .properties(
                 new MessageOrigin(originTopic, originalId, 1, 0, 1, "").addToProperties(Map.of()))
@@ -166,7 +166,7 @@ class InspectionAuthorizationTest {
         cluster
             .openClientWith("consumer-group=" + group)
             .newProducer()
-            .send(letter)
+            .send(deadLetter)
             .getMessageId());
   }
 

@@ -160,9 +160,9 @@ final class Operator {
         hasAddedDeadLetter
             ? admin.getDeadLetters().listDeadLettersAsync(GROUP, MessageQuery.ALL, MAX_DEAD_LETTERS)
             : CompletableFuture.completedFuture(List.<DeadLetter>of()),
-        letters -> {
-          if (!letters.isEmpty()) {
-            resolveDeadLetter(letters.getFirst(), DeadLetterAdmin.Resolution.REDELIVER);
+        deadLetters -> {
+          if (!deadLetters.isEmpty()) {
+            resolveDeadLetter(deadLetters.getFirst(), DeadLetterAdmin.Resolution.REDELIVER);
           } else if (isLast) {
             isFinished = true;
           } else {
@@ -173,15 +173,15 @@ final class Operator {
   }
 
   /** A letter whose original has expired can only be published again. */
-  private void resolveDeadLetter(DeadLetter letter, DeadLetterAdmin.Resolution resolution) {
+  private void resolveDeadLetter(DeadLetter deadLetter, DeadLetterAdmin.Resolution resolution) {
     attemptCall(
         admin
             .getDeadLetters()
-            .resolveDeadLettersAsync(GROUP, List.of(letter.copy().messageId()), resolution),
+            .resolveDeadLettersAsync(GROUP, List.of(deadLetter.copy().messageId()), resolution),
         _ -> finishOperation(RecoveryPath.DEAD_LETTER_RESOLVED),
         _ -> {
           if (resolution == DeadLetterAdmin.Resolution.REDELIVER) {
-            resolveDeadLetter(letter, DeadLetterAdmin.Resolution.REPUBLISH);
+            resolveDeadLetter(deadLetter, DeadLetterAdmin.Resolution.REPUBLISH);
           } else {
             scheduleOperation();
           }

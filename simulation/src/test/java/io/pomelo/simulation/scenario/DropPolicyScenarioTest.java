@@ -257,7 +257,7 @@ class DropPolicyScenarioTest {
   void redeliveryKeepsItsLetterUntilAConsumerRuns() {
     alterTopic(DROP.withBacklogQuotaBytes(2 << 20));
     split.createSubscription();
-    String letterId =
+    String deadLetterId =
         split.addDeadLetter(scenario.awaitResult(split.topic.startSend("invalid")).getMessageId());
     var consumer = split.startConsumer(ConsumerBuilder::ordered);
     sendLargeBodies(48);
@@ -265,25 +265,26 @@ class DropPolicyScenarioTest {
     scenario.awaitResult(consumer.closeAsync());
     split.handledBodies.clear();
 
-    assertThatThrownBy(() -> redeliverLetter(letterId)).hasMessageContaining("still listed");
+    assertThatThrownBy(() -> redeliverDeadLetter(deadLetterId))
+        .hasMessageContaining("still listed");
     assertThat(
             scenario.awaitResult(
                 split.admin.getDeadLetters().listDeadLettersAsync(NAME, MessageQuery.ALL, 10)))
         .hasSize(1);
     split.startConsumer(ConsumerBuilder::ordered);
-    redeliverLetter(letterId);
+    redeliverDeadLetter(deadLetterId);
     assertThat(split.collectBodies()).containsExactly("invalid");
   }
 
   /** Redelivers "1" inside the call for "2", and returns the bodies in the order of their ends. */
   private List<String> redeliverDuringCall() {
     split.createSubscription();
-    String letterId =
+    String deadLetterId =
         split.addDeadLetter(scenario.awaitResult(split.topic.startSend("1")).getMessageId());
     scenario.runForMs(10_000);
     alterTopic(TopicSettings.NONE.withRetention(Duration.ofDays(1)));
     split.sendBodies("2");
-    scenario.awaitResult(split.runDuringCall(14_000, () -> startRedelivery(letterId)));
+    scenario.awaitResult(split.runDuringCall(14_000, () -> startRedelivery(deadLetterId)));
     return split.collectBodies();
   }
 
@@ -293,7 +294,7 @@ class DropPolicyScenarioTest {
   private List<String> listKeysThatOverlapACopy(int memberCount) {
     ScriptedTopic topic = new ScriptedTopic(scenario, "filtered", 1);
     scenario.awaitResult(split.startHandler(split.newConsumer().topics("filtered")).closeAsync());
-    List<String> letterIds =
+    List<String> deadLetterIds =
         topic
             .sendMessages(
                 ScriptedTopic.listBodies(0, 16).stream()
@@ -325,24 +326,24 @@ class DropPolicyScenarioTest {
                   });
     }
     scenario.runForMs(2000);
-    for (String letterId : letterIds) {
-      var _ = startRedelivery(letterId);
+    for (String deadLetterId : deadLetterIds) {
+      var _ = startRedelivery(deadLetterId);
       // The members find the new retry topic within 10 s.
       scenario.runForMs(split.handledBodies.isEmpty() ? 12_000 : 500);
     }
-    assertThat(split.handledBodies).hasSize(2 * letterIds.size());
+    assertThat(split.handledBodies).hasSize(2 * deadLetterIds.size());
     return overlappingKeys;
   }
 
-  private void redeliverLetter(String letterId) {
-    scenario.awaitResult(startRedelivery(letterId));
+  private void redeliverDeadLetter(String deadLetterId) {
+    scenario.awaitResult(startRedelivery(deadLetterId));
   }
 
-  private CompletableFuture<Void> startRedelivery(String letterId) {
+  private CompletableFuture<Void> startRedelivery(String deadLetterId) {
     return split
         .admin
         .getDeadLetters()
-        .resolveDeadLettersAsync(NAME, List.of(letterId), Resolution.REDELIVER);
+        .resolveDeadLettersAsync(NAME, List.of(deadLetterId), Resolution.REDELIVER);
   }
 
   private Transaction sendBehindTransaction(boolean isMove) {

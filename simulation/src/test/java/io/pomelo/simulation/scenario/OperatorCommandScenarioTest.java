@@ -79,7 +79,7 @@ class OperatorCommandScenarioTest {
   void letterThatIsNewerThanTheFilterIsRedelivered() {
     split.createSubscription();
     scenario.awaitResult(startFilteredConsumer().closeAsync());
-    String letterId =
+    String deadLetterId =
         split.addDeadLetter(scenario.awaitResult(split.topic.startSend("old")).getMessageId());
     startFilteredConsumer();
 
@@ -87,17 +87,17 @@ class OperatorCommandScenarioTest {
         split
             .admin
             .getDeadLetters()
-            .resolveDeadLettersAsync(NAME, List.of(letterId), Resolution.REDELIVER));
+            .resolveDeadLettersAsync(NAME, List.of(deadLetterId), Resolution.REDELIVER));
 
     assertThat(split.collectBodies()).containsExactly("old");
   }
 
   @Test
   void redeliveryCopiesOnlyTheLettersWhoseOriginalsAreRefused() {
-    List<String> letterIds = addLettersOfTwoTopics();
+    List<String> deadLetterIds = addDeadLettersOfTwoTopics();
     split.startHandler(split.newConsumer().topics("plain").filteredTopic(NAME, "TAGS = 'new'"));
 
-    redeliverLetters(letterIds);
+    redeliverDeadLetters(deadLetterIds);
 
     assertThat(split.collectBodies()).containsExactlyInAnyOrder("plain", NAME);
   }
@@ -107,17 +107,18 @@ class OperatorCommandScenarioTest {
     scenario.awaitResult(
         split.admin.alterTopicAsync(
             NAME, TopicSettings.NONE.withBacklogPolicy(BacklogPolicy.DROP)));
-    List<String> letterIds = addLettersOfTwoTopics();
+    List<String> deadLetterIds = addDeadLettersOfTwoTopics();
 
-    assertThatThrownBy(() -> redeliverLetters(letterIds)).hasMessageContaining("still listed");
+    assertThatThrownBy(() -> redeliverDeadLetters(deadLetterIds))
+        .hasMessageContaining("still listed");
     split.startHandler(split.newConsumer().topics("plain", NAME));
     scenario.runForMs(3000);
-    redeliverLetters(
+    redeliverDeadLetters(
         scenario
             .awaitResult(
                 split.admin.getDeadLetters().listDeadLettersAsync(NAME, MessageQuery.ALL, 10))
             .stream()
-            .map(letter -> letter.copy().messageId())
+            .map(deadLetter -> deadLetter.copy().messageId())
             .toList());
 
     assertThat(split.collectBodies()).containsExactlyInAnyOrder("plain", NAME);
@@ -166,7 +167,7 @@ class OperatorCommandScenarioTest {
   }
 
   /** Returns the ids of two letters, each of which has its topic's name as its body. */
-  private List<String> addLettersOfTwoTopics() {
+  private List<String> addDeadLettersOfTwoTopics() {
     ScriptedTopic plain = new ScriptedTopic(scenario, "plain", 1);
     scenario.awaitResult(
         split.startHandler(split.newConsumer().topics("plain", NAME)).closeAsync());
@@ -176,12 +177,12 @@ class OperatorCommandScenarioTest {
         .toList();
   }
 
-  private void redeliverLetters(List<String> letterIds) {
+  private void redeliverDeadLetters(List<String> deadLetterIds) {
     scenario.awaitResult(
         split
             .admin
             .getDeadLetters()
-            .resolveDeadLettersAsync(NAME, letterIds, Resolution.REDELIVER));
+            .resolveDeadLettersAsync(NAME, deadLetterIds, Resolution.REDELIVER));
   }
 
   private Consumer startFilteredConsumer() {

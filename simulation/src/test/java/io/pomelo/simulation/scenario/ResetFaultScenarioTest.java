@@ -18,7 +18,7 @@ import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.inspection.SuspendGrantsRequest;
+import io.pomelo.protocol.inspection.SuspendAssignmentsRequest;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +61,7 @@ class ResetFaultScenarioTest {
   void successorWaitsForARedeliveryThatBeganBeforeTheSeal(boolean isMove, boolean knowsLeaders) {
     SplitTopic split = new SplitTopic(isMove ? 2 : 1);
     split.createSubscription();
-    String letterId =
+    String deadLetterId =
         split.addDeadLetter(split.scenario.awaitResult(split.topic.startSend("1")).getMessageId());
     split.startConsumer(ConsumerBuilder::ordered);
 
@@ -73,7 +73,7 @@ class ResetFaultScenarioTest {
         admin ->
             admin
                 .getDeadLetters()
-                .resolveDeadLettersAsync(NAME, List.of(letterId), Resolution.REDELIVER));
+                .resolveDeadLettersAsync(NAME, List.of(deadLetterId), Resolution.REDELIVER));
     split.sendBodies("3");
 
     assertThat(split.collectBodies()).containsExactly("2");
@@ -134,7 +134,7 @@ class ResetFaultScenarioTest {
 
     var _ = operator.client.newAdminClient().getConsumerGroups().applyResetAsync(plan);
     split.scenario.awaitResult(pause);
-    split.scenario.runForMs(SuspendGrantsRequest.LEASE_MS);
+    split.scenario.runForMs(SuspendAssignmentsRequest.LEASE_MS);
     split.sendBodies("3");
 
     assertThat(split.collectBodies()).endsWith("2", "3");
@@ -237,7 +237,7 @@ class ResetFaultScenarioTest {
       reset.join();
       return false;
     }
-    split.scenario.runForMs(SuspendGrantsRequest.LEASE_MS);
+    split.scenario.runForMs(SuspendAssignmentsRequest.LEASE_MS);
     return true;
   }
 

@@ -58,12 +58,13 @@ class RetryTopicScenarioTest {
             .getFirst()
             .messageId();
 
-    String letterId = scenario.awaitResult(deadLetters.addDeadLetterAsync(NAME, blockingId));
+    String deadLetterId = scenario.awaitResult(deadLetters.addDeadLetterAsync(NAME, blockingId));
     scenario.runForMs(2000);
     List<DeadLetter> letters =
         scenario.awaitResult(deadLetters.listDeadLettersAsync(NAME, MessageQuery.ALL, 10));
     isFailing = false;
-    scenario.awaitResult(deadLetters.resolveDeadLettersAsync(NAME, List.of(letterId), resolution));
+    scenario.awaitResult(
+        deadLetters.resolveDeadLettersAsync(NAME, List.of(deadLetterId), resolution));
     scenario.runForMs(2000);
 
     assertThat(handledMessages)

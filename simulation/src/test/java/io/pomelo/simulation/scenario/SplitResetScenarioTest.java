@@ -65,7 +65,7 @@ class SplitResetScenarioTest {
   @Test
   void redeliveredOriginalWaitsForTheRunningCallInTheSuccessor() {
     split.createSubscription();
-    String letterId =
+    String deadLetterId =
         split.addDeadLetter(scenario.awaitResult(split.topic.startSend("1")).getMessageId());
     split.raiseQueueCount(2);
     split.sendBodies("2");
@@ -77,7 +77,8 @@ class SplitResetScenarioTest {
                     split
                         .admin
                         .getDeadLetters()
-                        .resolveDeadLettersAsync(NAME, List.of(letterId), Resolution.REDELIVER)))
+                        .resolveDeadLettersAsync(
+                            NAME, List.of(deadLetterId), Resolution.REDELIVER)))
         .isCompleted();
 
     assertThat(split.handledBodies).containsExactly("2", "1");
@@ -86,7 +87,7 @@ class SplitResetScenarioTest {
   @Test
   void redeliveryChangesNothingIfACallDoesNotReturn() {
     split.createSubscription();
-    String letterId =
+    String deadLetterId =
         split.addDeadLetter(scenario.awaitResult(split.topic.startSend("1")).getMessageId());
     split.raiseQueueCount(2);
     split.sendBodies("2");
@@ -98,7 +99,7 @@ class SplitResetScenarioTest {
                 split
                     .admin
                     .getDeadLetters()
-                    .resolveDeadLettersAsync(NAME, List.of(letterId), Resolution.REDELIVER));
+                    .resolveDeadLettersAsync(NAME, List.of(deadLetterId), Resolution.REDELIVER));
 
     assertThat(split.handledBodies).containsExactly("2");
     assertThatThrownBy(() -> scenario.awaitResult(redelivery))
@@ -150,7 +151,7 @@ class SplitResetScenarioTest {
   @Test
   void redeliveryBehindAHungCallDelaysNoTimerOfAnotherKey() {
     split.createSubscription();
-    String letterId =
+    String deadLetterId =
         split.addDeadLetter(scenario.awaitResult(split.topic.startSend("1")).getMessageId());
     split.raiseQueueCount(4);
     split.sendBodies("2");
@@ -173,7 +174,8 @@ class SplitResetScenarioTest {
                     split
                         .admin
                         .getDeadLetters()
-                        .resolveDeadLettersAsync(NAME, List.of(letterId), Resolution.REDELIVER)))
+                        .resolveDeadLettersAsync(
+                            NAME, List.of(deadLetterId), Resolution.REDELIVER)))
         .isCompleted();
 
     assertThat(split.handledBodies).hasSize(10).endsWith("2", "1");

@@ -27,13 +27,13 @@ class StaleChangeScenarioTest {
     split.createSubscription();
     // The command's first request only checks the acknowledgement.
     Runnable retransmission = captureRequest(split, FrameType.CHANGE_PROGRESS, /* index= */ 1);
-    String letterId =
+    String deadLetterId =
         split.addDeadLetter(split.scenario.awaitResult(split.topic.startSend("1")).getMessageId());
     split.scenario.awaitResult(
         split
             .admin
             .getDeadLetters()
-            .resolveDeadLettersAsync(NAME, List.of(letterId), Resolution.REDELIVER));
+            .resolveDeadLettersAsync(NAME, List.of(deadLetterId), Resolution.REDELIVER));
 
     retransmission.run();
 

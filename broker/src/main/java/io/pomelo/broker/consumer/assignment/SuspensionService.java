@@ -1,6 +1,6 @@
 package io.pomelo.broker.consumer.assignment;
 
-import io.pomelo.broker.consumer.state.GrantSuspensions.Suspension;
+import io.pomelo.broker.consumer.state.AssignmentSuspensions.Suspension;
 import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.Subscription;
 import io.pomelo.broker.core.BrokerContext;
@@ -13,7 +13,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
-import io.pomelo.protocol.inspection.SuspendGrantsRequest;
+import io.pomelo.protocol.inspection.SuspendAssignmentsRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,14 +21,14 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Serves SUSPEND_GRANTS, with which an operator's command waits for all handler calls before it
- * moves a sealed queue back. The leases are not replicated: a new leader starts a full one for each
- * suspension.
+ * Serves SUSPEND_ASSIGNMENTS, with which an operator's command waits for all handler calls before
+ * it moves a sealed queue back. The leases are not replicated: a new leader starts a full one for
+ * each suspension.
  */
 public final class SuspensionService {
   private static final int MAX_SUSPENSIONS = 4096;
   private static final long LEASE_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(SuspendGrantsRequest.LEASE_MS);
+      TimeUnit.MILLISECONDS.toNanos(SuspendAssignmentsRequest.LEASE_MS);
 
   private final BrokerContext context;
   private final GroupState state;
@@ -40,8 +40,10 @@ public final class SuspensionService {
     context
         .dispatcher()
         .registerLeaderHandler(
-            FrameType.SUSPEND_GRANTS, SuspendGrantsRequest::decode, this::handleRequest);
-    context.dispatcher().registerCommandHandler(CommandType.SUSPEND_GRANTS, this::applyRequest);
+            FrameType.SUSPEND_ASSIGNMENTS, SuspendAssignmentsRequest::decode, this::handleRequest);
+    context
+        .dispatcher()
+        .registerCommandHandler(CommandType.SUSPEND_ASSIGNMENTS, this::applyRequest);
   }
 
   /** Only the leader calls this. */
@@ -64,8 +66,8 @@ public final class SuspensionService {
     deadlinesNanos.clear();
   }
 
-  private void handleRequest(Request request, SuspendGrantsRequest suspend) {
-    state.checkFormatVersion(FrameType.SUSPEND_GRANTS, FormatVersion.V3);
+  private void handleRequest(Request request, SuspendAssignmentsRequest suspend) {
+    state.checkFormatVersion(FrameType.SUSPEND_ASSIGNMENTS, FormatVersion.V3);
     if (suspend.operationId() <= 0) {
       throw new PomeloException(
           ErrorCode.INVALID_ARGUMENT,
@@ -78,11 +80,11 @@ public final class SuspensionService {
       Limits.checkLimit(
           "suspension count", state.getSuspensions().size() + 1L, MAX_SUSPENSIONS, "suspensions");
     }
-    context.proposer().proposeRequest(request, CommandType.SUSPEND_GRANTS, suspend);
+    context.proposer().proposeRequest(request, CommandType.SUSPEND_ASSIGNMENTS, suspend);
   }
 
   private boolean applyRequest(Command command) {
-    SuspendGrantsRequest suspend = SuspendGrantsRequest.decode(command.body());
+    SuspendAssignmentsRequest suspend = SuspendAssignmentsRequest.decode(command.body());
     Suspension suspension = new Suspension(suspend.subscription(), suspend.operationId());
     // The next poll starts a new lease.
     deadlinesNanos.remove(suspension);

@@ -99,7 +99,7 @@ final class DeliveryStream {
     requestTurn();
   }
 
-  /** Starts or repositions a queue. The caller has checked the member's grant. */
+  /** Starts or repositions a queue. The caller has checked the member's assignment. */
   void addQueue(int queueId, long offset, TagFilter tagFilter) {
     removeQueue(queueId);
     StreamCursor cursor = new StreamCursor(this, queueId, offset, tagFilter);

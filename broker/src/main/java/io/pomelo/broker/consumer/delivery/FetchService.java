@@ -63,7 +63,9 @@ public final class FetchService {
   private void handleFetch(Request request, FetchRequest fetch) {
     health.checkAvailability();
     TagFilter tagFilter =
-        fetch.membershipId() == FetchRequest.NO_MEMBERSHIP ? TagFilter.ALL : getGrantFilter(fetch);
+        fetch.membershipId() == FetchRequest.NO_MEMBERSHIP
+            ? TagFilter.ALL
+            : getAssignmentFilter(fetch);
     if (queueTable.findTopic(fetch.queueId()) == null) {
       throw new PomeloException(
           ErrorCode.TOPIC_NOT_FOUND,
@@ -89,7 +91,7 @@ public final class FetchService {
     new PendingFetch(request, cursor, entryCount, fetch.maxBytes()).submitRead(0);
   }
 
-  private TagFilter getGrantFilter(FetchRequest fetch) {
+  private TagFilter getAssignmentFilter(FetchRequest fetch) {
     long membershipId = fetch.membershipId();
     if (groups.hasMembershipEnded(membershipId)) {
       throw new PomeloException(
@@ -100,7 +102,7 @@ public final class FetchService {
           ErrorCode.REPLICA_UNAVAILABLE,
           "the replica has not applied epoch " + fetch.epoch() + " of membership " + membershipId);
     }
-    TagFilter tagFilter = groups.findGrantFilter(membershipId, fetch.queueId(), fetch.epoch());
+    TagFilter tagFilter = groups.findAssignmentFilter(membershipId, fetch.queueId(), fetch.epoch());
     if (tagFilter == null) {
       throw new PomeloException(
           ErrorCode.STALE_EPOCH,

@@ -26,9 +26,9 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Serves the stream requests. A grant is checked once, when its queue is added, and the cursor is
- * closed by the command that ends the grant, so sending a record needs no lookup in the group
- * state.
+ * Serves the stream requests. An assignment is checked once, when its queue is added, and the
+ * cursor is closed by the command that ends the assignment, so sending a record needs no lookup in
+ * the group state.
  */
 public final class StreamService implements AssignmentListener {
   private static final long CHECK_INTERVAL_NANOS =
@@ -45,7 +45,7 @@ public final class StreamService implements AssignmentListener {
   private final ReplicaHealth health;
   private final DeliveryMonitor monitor;
   private final CachedReader cachedReader;
-  private final UnappliedGrants unappliedGrants;
+  private final UnappliedAssignments unappliedAssignments;
   private final StreamTable streams;
   private final RecordLocator locator;
   private final LiveDelivery liveDelivery;
@@ -75,7 +75,7 @@ public final class StreamService implements AssignmentListener {
     locator = new RecordLocator(context.recordReader(), context.allocator());
     cachedReader = new CachedReader(queueTable, locator, context.recordIds());
     liveDelivery = new LiveDelivery(streams, cachedReader);
-    unappliedGrants = new UnappliedGrants(context.clock());
+    unappliedAssignments = new UnappliedAssignments(context.clock());
     lastCheckNanos = context.clock().getMonotonicNanos();
     groups.addListener(this);
     context
@@ -139,7 +139,7 @@ public final class StreamService implements AssignmentListener {
   public void onAssignmentChanged(long membershipId) {
     DeliveryStream stream = streams.findStream(membershipId);
     if (stream != null) {
-      addQueues(stream, unappliedGrants.takeQueues(stream));
+      addQueues(stream, unappliedAssignments.takeQueues(stream));
     }
   }
 
@@ -152,7 +152,7 @@ public final class StreamService implements AssignmentListener {
   }
 
   @Override
-  public void onGrantEnded(long membershipId, int queueId) {
+  public void onAssignmentEnded(long membershipId, int queueId) {
     DeliveryStream stream = streams.findStream(membershipId);
     if (stream != null) {
       stream.removeQueue(queueId);
@@ -160,7 +160,7 @@ public final class StreamService implements AssignmentListener {
   }
 
   private void checkStreams(long nowNanos) {
-    unappliedGrants.expireWaits(nowNanos);
+    unappliedAssignments.expireWaits(nowNanos);
     health.measureLag(nowNanos);
     String reason = health.findUnavailabilityReason();
     if (reason == null) {
@@ -203,7 +203,7 @@ public final class StreamService implements AssignmentListener {
     streams.addStream(stream);
     request.sendResponse(Encodable.EMPTY);
     if (!isReader && !groups.isEpochApplied(membershipId, 0)) {
-      unappliedGrants.addQueues(stream, List.of());
+      unappliedAssignments.addQueues(stream, List.of());
     }
   }
 
@@ -219,7 +219,7 @@ public final class StreamService implements AssignmentListener {
     request.sendResponse(Encodable.EMPTY);
     stream.addCredit(update.creditBytes());
     for (int queueId : update.removedQueueIds()) {
-      unappliedGrants.removeQueue(stream, queueId);
+      unappliedAssignments.removeQueue(stream, queueId);
       stream.removeQueue(queueId);
     }
     addQueues(stream, update.addedQueues());
@@ -272,7 +272,8 @@ public final class StreamService implements AssignmentListener {
     }
     List<StreamQueue> unappliedQueues = new ArrayList<>();
     for (StreamQueue queue : queues) {
-      TagFilter tagFilter = groups.findGrantFilter(membershipId, queue.queueId(), queue.epoch());
+      TagFilter tagFilter =
+          groups.findAssignmentFilter(membershipId, queue.queueId(), queue.epoch());
       if (tagFilter != null) {
         stream.addQueue(queue.queueId(), queue.offset(), tagFilter);
       } else if (!groups.isEpochApplied(membershipId, queue.epoch())) {
@@ -280,7 +281,7 @@ public final class StreamService implements AssignmentListener {
       }
     }
     if (!unappliedQueues.isEmpty()) {
-      unappliedGrants.addQueues(stream, unappliedQueues);
+      unappliedAssignments.addQueues(stream, unappliedQueues);
     }
   }
 }

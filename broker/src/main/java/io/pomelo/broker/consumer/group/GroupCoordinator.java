@@ -68,7 +68,7 @@ public final class GroupCoordinator {
   private final SubscriptionSynchronizer synchronizer;
   private final LeaseTable leases;
   private final GroupInspector inspector;
-  private final SuspensionService grantSuspensions;
+  private final SuspensionService assignmentSuspensions;
   private final SkippedCalls skippedCalls;
   private final ChangeFence changeFence = new ChangeFence();
   private final Dispatcher dispatcher;
@@ -121,7 +121,7 @@ public final class GroupCoordinator {
     dispatcher.registerCommandHandler(CommandType.RESUME_MEMBER, this::applyResumption);
     FailureReports reports = new FailureReports(context.clock());
     inspector = new GroupInspector(dispatcher, state, leases, reports, expiredOffsets);
-    grantSuspensions = new SuspensionService(context, state);
+    assignmentSuspensions = new SuspensionService(context, state);
     skippedCalls = new SkippedCalls(clock);
     new SubscriptionEditor(proposer, state, reports, skippedCalls, changeFence)
         .registerHandlers(dispatcher);
@@ -143,7 +143,7 @@ public final class GroupCoordinator {
   public void poll() {
     if (log.isLeader()) {
       leases.expireLeases(this::proposeExpiry);
-      grantSuspensions.expireLeases();
+      assignmentSuspensions.expireLeases();
       if (clock.getMonotonicNanos() - nextSilenceCheckNanos >= 0) {
         nextSilenceCheckNanos = clock.getMonotonicNanos() + SILENCE_CHECK_INTERVAL_NANOS;
         leases.listSilentMembershipIds().stream()
@@ -167,7 +167,7 @@ public final class GroupCoordinator {
 
   public void onLeadershipLost() {
     leases.clearLeases();
-    grantSuspensions.onLeadershipLost();
+    assignmentSuspensions.onLeadershipLost();
     expiredMembershipIds.clear();
     suspendingMembershipIds.clear();
   }

@@ -169,7 +169,7 @@ final class GroupInspector {
   /** The epoch keeps a deposed leader, which has missed a reset, from having a message skipped. */
   private boolean isAcknowledged(Member member, BlockingMessage message) {
     Subscription subscription =
-        state.findGrantedSubscription(member, message.queueId(), message.epoch());
+        state.findAssignedSubscription(member, message.queueId(), message.epoch());
     return subscription != null
         && subscription
             .getProgress()

@@ -141,15 +141,15 @@ public final class SubscriptionEditor {
   private void proposeChange(Request request, ChangeProgressRequest change) {
     checkLayout(change.subscription(), change.layoutVersion());
     // An owner that reports the message as blocking learns of its acknowledgement from the next
-    // response. That avoids the duplicates of other keys that a new grant causes.
-    boolean renewsGrants =
+    // response. That avoids the duplicates of other keys that a new assignment causes.
+    boolean renewsAssignments =
         change.action() != Action.ACKNOWLEDGE
             || !change.offsets().stream()
                 .allMatch(target -> isReportedByOwner(change.subscription(), target));
     proposer.proposeRequest(
         request,
         CommandType.CHANGE_PROGRESS,
-        body -> change.encode(body.writeBoolean(renewsGrants)));
+        body -> change.encode(body.writeBoolean(renewsAssignments)));
   }
 
   private boolean isReportedByOwner(SubscriptionId id, QueueOffset target) {
@@ -166,7 +166,7 @@ public final class SubscriptionEditor {
   }
 
   private boolean applyChange(Command command) {
-    boolean renewsGrants = command.body().readBoolean();
+    boolean renewsAssignments = command.body().readBoolean();
     ChangeProgressRequest change = ChangeProgressRequest.decode(command.body());
     Subscription subscription;
     Map<Integer, QueueProgress> progressBySlot;
@@ -186,7 +186,8 @@ public final class SubscriptionEditor {
           .offsets()
           .forEach(
               target ->
-                  trackSkippedCalls(change.subscription(), change.action(), target, renewsGrants));
+                  trackSkippedCalls(
+                      change.subscription(), change.action(), target, renewsAssignments));
     }
     boolean keepsHandovers =
         change.action() != Action.RESET && state.getFormatVersion() >= FormatVersion.V3;
@@ -205,8 +206,8 @@ public final class SubscriptionEditor {
     if (change.action() == Action.RESET) {
       state.getRegistry().recordReset(change.subscription());
     }
-    if (renewsGrants) {
-      state.renewGrants(subscription, progressBySlot.keySet());
+    if (renewsAssignments) {
+      state.renewAssignments(subscription, progressBySlot.keySet());
     }
     command.sendResponse(Encodable.EMPTY);
     return true;
@@ -214,10 +215,11 @@ public final class SubscriptionEditor {
 
   /**
    * Call this before the progress changes. The owner of a sealed queue shows that the calls of the
-   * skipped messages have ended by releasing the queue or, if it keeps its grant, by its reports.
+   * skipped messages have ended by releasing the queue or, if it keeps its assignment, by its
+   * reports.
    */
   private void trackSkippedCalls(
-      SubscriptionId id, Action action, QueueOffset target, boolean renewsGrant) {
+      SubscriptionId id, Action action, QueueOffset target, boolean renewsAssignment) {
     Subscription subscription = getSubscription(id, /* createsSubscription= */ false);
     int queueId = target.queueId();
     int slot = directory.getSlot(queueId);
@@ -233,7 +235,7 @@ public final class SubscriptionEditor {
     }
     // Below format version 3, applying the command must revoke nothing, so only the timeout
     // remains.
-    boolean revokesQueue = renewsGrant && state.getFormatVersion() >= FormatVersion.V3;
+    boolean revokesQueue = renewsAssignment && state.getFormatVersion() >= FormatVersion.V3;
     if (revokesQueue) {
       subscription.getOwnership().revokeQueue(slot);
     }
@@ -243,7 +245,7 @@ public final class SubscriptionEditor {
         action == Action.RESET
             ? current -> previous.truncateAt(current.watermark())
             : current -> current.withoutOffsets(new TreeSet<>(List.of(target.offset()))),
-        renewsGrant
+        renewsAssignment
             ? () -> !revokesQueue || isRevoked(id, queueId)
             : () -> isReportedByOwner(id, target));
   }
@@ -320,7 +322,7 @@ public final class SubscriptionEditor {
     }
     int slot = directory.getSlot(start.queueId());
     QueueProgress progress = replacement.progress();
-    trackSkippedCalls(id, Action.RESET, start, /* renewsGrant= */ true);
+    trackSkippedCalls(id, Action.RESET, start, /* renewsAssignment= */ true);
     subscription.setProgress(slot, new QueueProgress(progress.watermark(), List.of()));
     // The merge keeps the lowest ranges for which the consumer group has memory.
     subscription.mergeProgress(slot, progress.watermark(), progress.ranges(), FormatVersion.V3);
@@ -329,7 +331,7 @@ public final class SubscriptionEditor {
       subscription.getSelfAssignment().markReset(start.queueId());
       state.getRegistry().recordReset(id);
     }
-    state.renewGrants(subscription, List.of(slot));
+    state.renewAssignments(subscription, List.of(slot));
     command.sendResponse(Encodable.EMPTY);
     return true;
   }

@@ -8,5 +8,5 @@ public interface AssignmentListener {
   void onMembershipEnded(long membershipId);
 
   /** Called when a continuing member loses a queue, by release or by deletion of the topic. */
-  default void onGrantEnded(long membershipId, int queueId) {}
+  default void onAssignmentEnded(long membershipId, int queueId) {}
 }

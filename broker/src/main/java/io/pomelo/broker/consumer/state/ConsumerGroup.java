@@ -1,6 +1,6 @@
 package io.pomelo.broker.consumer.state;
 
-import io.pomelo.broker.core.MemoryLedger;
+import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.protocol.memory.MemoryUse;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -12,13 +12,13 @@ public final class ConsumerGroup {
   static final int MAX_RANGE_COUNT = 1 << 18;
 
   private final String name;
-  private final MemoryLedger ledger;
+  private final MemoryAccounting memoryAccounting;
   private final Int2ObjectHashMap<Subscription> subscriptionsByTopicId = new Int2ObjectHashMap<>();
   private final Long2ObjectHashMap<Member> membersByMemberId = new Long2ObjectHashMap<>();
   private int rangeCount;
 
-  public ConsumerGroup(String name, MemoryLedger ledger) {
-    this.ledger = ledger;
+  public ConsumerGroup(String name, MemoryAccounting memoryAccounting) {
+    this.memoryAccounting = memoryAccounting;
     this.name = name;
   }
 
@@ -26,8 +26,8 @@ public final class ConsumerGroup {
     return name;
   }
 
-  MemoryLedger getLedger() {
-    return ledger;
+  MemoryAccounting getLedger() {
+    return memoryAccounting;
   }
 
   boolean isEmpty() {
@@ -60,12 +60,12 @@ public final class ConsumerGroup {
 
   void addMember(Member member) {
     membersByMemberId.put(member.getMemberId(), member);
-    ledger.addBytes(MemoryUse.MEMBERS, ConsumerMemory.MEMBER_BYTES);
+    memoryAccounting.addBytes(MemoryUse.MEMBERS, ConsumerMemory.MEMBER_BYTES);
   }
 
   void removeMember(Member member) {
     membersByMemberId.remove(member.getMemberId());
-    ledger.addBytes(MemoryUse.MEMBERS, -ConsumerMemory.MEMBER_BYTES);
+    memoryAccounting.addBytes(MemoryUse.MEMBERS, -ConsumerMemory.MEMBER_BYTES);
   }
 
   /** Returns how many ranges an operator may add. */
@@ -73,18 +73,21 @@ public final class ConsumerGroup {
     return (int)
         Math.min(
             MAX_RANGE_COUNT - rangeCount,
-            ledger.getFreeBytes(MemoryUse.ACKNOWLEDGED_RANGES) / ConsumerMemory.RANGE_BYTES);
+            memoryAccounting.getFreeBytes(MemoryUse.ACKNOWLEDGED_RANGES)
+                / ConsumerMemory.RANGE_BYTES);
   }
 
   /** Returns how many ranges a commit may add. */
   int getAllowedRangeCount() {
     return (int)
         Math.min(
-            MAX_RANGE_COUNT - rangeCount, ConsumerMemory.countAllowedRanges(ledger, rangeCount));
+            MAX_RANGE_COUNT - rangeCount,
+            ConsumerMemory.countAllowedRanges(memoryAccounting, rangeCount));
   }
 
   void addRangeCount(int difference) {
     rangeCount += difference;
-    ledger.addBytes(MemoryUse.ACKNOWLEDGED_RANGES, (long) difference * ConsumerMemory.RANGE_BYTES);
+    memoryAccounting.addBytes(
+        MemoryUse.ACKNOWLEDGED_RANGES, (long) difference * ConsumerMemory.RANGE_BYTES);
   }
 }

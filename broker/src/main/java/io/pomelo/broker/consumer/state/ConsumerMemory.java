@@ -1,6 +1,6 @@
 package io.pomelo.broker.consumer.state;
 
-import io.pomelo.broker.core.MemoryLedger;
+import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.protocol.memory.MemoryUse;
 import java.util.List;
 
@@ -50,22 +50,24 @@ final class ConsumerMemory {
    * group may hold as many as remain free, so one with many failing keys leaves space for the
    * others.
    */
-  static long countAllowedRanges(MemoryLedger ledger, int rangeCount) {
-    long freeCount = ledger.getFreeBytes(MemoryUse.ACKNOWLEDGED_RANGES) / RANGE_BYTES;
+  static long countAllowedRanges(MemoryAccounting memoryAccounting, int rangeCount) {
+    long freeCount = memoryAccounting.getFreeBytes(MemoryUse.ACKNOWLEDGED_RANGES) / RANGE_BYTES;
     long reserveCount =
-        ledger.getLimitBytes(MemoryUse.ACKNOWLEDGED_RANGES) / RESERVE_DIVISOR / RANGE_BYTES;
+        memoryAccounting.getLimitBytes(MemoryUse.ACKNOWLEDGED_RANGES)
+            / RESERVE_DIVISOR
+            / RANGE_BYTES;
     long sharedCount = (freeCount - reserveCount - rangeCount) / 2;
     return Math.clamp(Math.max(sharedCount, RESERVED_RANGE_COUNT - rangeCount), 0, freeCount);
   }
 
-  static void registerRecounts(MemoryLedger ledger, GroupDirectory directory) {
-    ledger.registerRecount(
+  static void registerRecounts(MemoryAccounting memoryAccounting, GroupDirectory directory) {
+    memoryAccounting.registerRecount(
         MemoryUse.SUBSCRIPTIONS,
         () ->
             directory.listSubscriptions().stream()
                 .mapToLong(ConsumerMemory::computeSubscriptionBytes)
                 .sum());
-    ledger.registerRecount(
+    memoryAccounting.registerRecount(
         MemoryUse.MEMBERS,
         () ->
             directory.getMembers().stream()
@@ -73,7 +75,7 @@ final class ConsumerMemory {
                     member ->
                         MEMBER_BYTES + (long) MEMBER_TOPIC_BYTES * member.getSubscriptions().size())
                 .sum());
-    ledger.registerRecount(
+    memoryAccounting.registerRecount(
         MemoryUse.ACKNOWLEDGED_RANGES,
         () ->
             RANGE_BYTES

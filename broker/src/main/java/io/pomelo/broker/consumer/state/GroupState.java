@@ -1,7 +1,7 @@
 package io.pomelo.broker.consumer.state;
 
 import io.netty.buffer.ByteBuf;
-import io.pomelo.broker.consumer.state.GrantSuspensions.Suspension;
+import io.pomelo.broker.consumer.state.AssignmentSuspensions.Suspension;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
@@ -52,7 +52,7 @@ public final class GroupState {
   private final int brokerGroupId;
   private final ReplicatedLog log;
   private final SubscriptionRegistry registry;
-  private final GrantSuspensions suspensions;
+  private final AssignmentSuspensions suspensions;
   private final RecentRedeliveries redeliveries;
   private final QueueTable queueTable;
   private final QueueIndexStore indexStore;
@@ -66,7 +66,7 @@ public final class GroupState {
     log = context.log();
     registry = new SubscriptionRegistry(context, checkpoint);
 
-    suspensions = new GrantSuspensions(checkpoint);
+    suspensions = new AssignmentSuspensions(checkpoint);
     redeliveries = new RecentRedeliveries(context.clock());
     assigner =
         new QueueAssigner(
@@ -269,12 +269,13 @@ public final class GroupState {
   }
 
   /**
-   * Returns the tag filter of a grant, or null unless the member owns the queue at {@code epoch}.
+   * Returns the tag filter of an assignment, or null unless the member owns the queue at {@code
+   * epoch}.
    */
-  public @Nullable TagFilter findGrantFilter(long membershipId, int queueId, int epoch) {
+  public @Nullable TagFilter findAssignmentFilter(long membershipId, int queueId, int epoch) {
     Member member = directory.findMember(membershipId);
     Subscription subscription =
-        member == null ? null : findGrantedSubscription(member, queueId, epoch);
+        member == null ? null : findAssignedSubscription(member, queueId, epoch);
     return subscription == null ? null : subscription.getTagFilter();
   }
 
@@ -283,7 +284,7 @@ public final class GroupState {
     registry.removeTopic(topicId);
     for (Subscription subscription : directory.removeTopic(topicId)) {
       for (int slot = 0; slot < subscription.getQueues().getSlotCount(); slot++) {
-        endGrant(subscription, slot);
+        endAssignment(subscription, slot);
       }
       for (Member member : subscription.getMembers()) {
         member.getDeletedTopicIds().add(topicId);
@@ -308,7 +309,7 @@ public final class GroupState {
     }
     int[] removedSlots = topic.listRemovedSlots(metadata, getFormatVersion());
     for (int slot : removedSlots) {
-      subscriptions.forEach(subscription -> endGrant(subscription, slot));
+      subscriptions.forEach(subscription -> endAssignment(subscription, slot));
       if (queueTable.getMemory().hasBudget()) {
         subscriptions.forEach(
             subscription -> subscription.getSelfAssignment().removeQueue(topic.getQueueId(slot)));
@@ -514,7 +515,7 @@ public final class GroupState {
     }
   }
 
-  /** Makes the start of an existing subscription final, and grants its queues if they waited. */
+  /** Makes the start of an existing subscription final, and assigns its queues if they waited. */
   public void confirmStart(SubscriptionId id) {
     registry.recordReset(id);
     if (registry.getProvisionalIds().remove(id)) {
@@ -537,15 +538,15 @@ public final class GroupState {
   /**
    * Grants the owned ones among {@code slots} to their owners again. A revocation stays in force.
    */
-  public void renewGrants(Subscription subscription, Collection<Integer> slots) {
+  public void renewAssignments(Subscription subscription, Collection<Integer> slots) {
     OwnershipTable ownership = subscription.getOwnership();
     for (int slot : slots) {
       Member owner = ownership.findOwner(slot);
       if (owner != null) {
         boolean isRevoked = ownership.isRevoked(slot);
-        endGrant(subscription, slot);
+        endAssignment(subscription, slot);
         assigner.markChanged(owner);
-        ownership.grantQueue(slot, owner, owner.getVersion());
+        ownership.assignQueue(slot, owner, owner.getVersion());
         if (isRevoked) {
           ownership.revokeQueue(slot);
         }
@@ -599,7 +600,9 @@ public final class GroupState {
     return member;
   }
 
-  /** Ends a membership, unless it has already ended, and grants its queues to the other members. */
+  /**
+   * Ends a membership, unless it has already ended, and assigns its queues to the other members.
+   */
   public void removeMember(long membershipId) {
     Member member = directory.findMember(membershipId);
     if (member == null) {
@@ -624,7 +627,7 @@ public final class GroupState {
       for (int slot = 0; slot < queues.getSlotCount(); slot++) {
         if (subscription.getOwnership().isOwnedBy(slot, member)
             && !retainedQueueIds.contains(queues.getQueueId(slot))) {
-          endGrant(subscription, slot);
+          endAssignment(subscription, slot);
         }
       }
       assigner.rebalanceQueues(subscription);
@@ -641,7 +644,7 @@ public final class GroupState {
     CommitProgressRequest.readCommits(
         request,
         (queueId, epoch, watermark, ranges, release) -> {
-          Subscription subscription = findGrantedSubscription(member, queueId, epoch);
+          Subscription subscription = findAssignedSubscription(member, queueId, epoch);
           long endOffset = ranges.isEmpty() ? watermark : ranges.getLast().endOffset();
           if (subscription == null
               || endOffset > indexStore.getEndOffset(queueId)
@@ -653,7 +656,7 @@ public final class GroupState {
           subscription.mergeProgress(slot, watermark, ranges, getFormatVersion());
           mergedRows.set(QueueIds.getRow(queueId));
           if (release && subscription.getOwnership().isRevoked(slot)) {
-            endGrant(subscription, slot);
+            endAssignment(subscription, slot);
             subscriptionsWithReleases.add(subscription);
           }
         });
@@ -685,7 +688,7 @@ public final class GroupState {
     return subscription;
   }
 
-  public @Nullable Subscription findGrantedSubscription(Member member, int queueId, int epoch) {
+  public @Nullable Subscription findAssignedSubscription(Member member, int queueId, int epoch) {
     Subscription subscription = directory.findSubscription(member.getGroup(), queueId);
     if (subscription == null) {
       return null;
@@ -697,12 +700,12 @@ public final class GroupState {
         : null;
   }
 
-  private void endGrant(Subscription subscription, int slot) {
+  private void endAssignment(Subscription subscription, int slot) {
     Member owner = subscription.getOwnership().findOwner(slot);
     if (owner != null) {
       subscription.getOwnership().releaseQueue(slot);
       int queueId = subscription.getQueues().getQueueId(slot);
-      listeners.forEach(listener -> listener.onGrantEnded(owner.getMembershipId(), queueId));
+      listeners.forEach(listener -> listener.onAssignmentEnded(owner.getMembershipId(), queueId));
     }
   }
 

@@ -2,7 +2,7 @@ package io.pomelo.broker.consumer.state;
 
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
-import io.pomelo.protocol.consumer.QueueGrant;
+import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.consumer.QueueProgress;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,18 +87,18 @@ public final class Member {
   }
 
   public AssignmentUpdate getAssignmentSince(int knownVersion, long metadataVersion) {
-    List<QueueGrant> grants = new ArrayList<>();
+    List<QueueAssignment> assignedQueues = new ArrayList<>();
     List<Integer> revokedQueueIds = new ArrayList<>();
     if (knownVersion < version) {
       for (Subscription subscription : subscriptions) {
-        collectChanges(subscription, knownVersion, grants, revokedQueueIds);
+        collectChanges(subscription, knownVersion, assignedQueues, revokedQueueIds);
       }
     }
     return new AssignmentUpdate(
         membershipId,
         version,
         isRunByNode() ? NODE_LEASE_MS : LEASE_MS,
-        grants,
+        assignedQueues,
         revokedQueueIds,
         List.copyOf(deletedTopicIds),
         metadataVersion);
@@ -107,7 +107,7 @@ public final class Member {
   private void collectChanges(
       Subscription subscription,
       int knownVersion,
-      List<QueueGrant> grants,
+      List<QueueAssignment> assignedQueues,
       List<Integer> revokedQueueIds) {
     TopicQueues queues = subscription.getQueues();
     OwnershipTable ownership = subscription.getOwnership();
@@ -118,8 +118,8 @@ public final class Member {
       int epoch = ownership.getEpoch(slot);
       if (epoch > knownVersion) {
         QueueProgress progress = subscription.getProgress().getProgress(slot);
-        grants.add(
-            new QueueGrant(
+        assignedQueues.add(
+            new QueueAssignment(
                 queues.getTopicId(),
                 queues.getQueueId(slot),
                 epoch,

@@ -40,7 +40,7 @@ public final class OwnershipTable implements Encodable {
     for (int slot = 0; slot < slotCount; slot++) {
       long membershipId = Wire.readVarLong(source);
       if (membershipId != NO_OWNER) {
-        table.grantQueue(slot, membersById.apply(membershipId), Wire.readVarInt(source));
+        table.assignQueue(slot, membersById.apply(membershipId), Wire.readVarInt(source));
         table.revokedSlots[slot] = source.readBoolean();
       }
     }
@@ -99,7 +99,7 @@ public final class OwnershipTable implements Encodable {
     return revokedSlots[slot];
   }
 
-  void grantQueue(int slot, Member owner, int epoch) {
+  void assignQueue(int slot, Member owner, int epoch) {
     prepareWrite();
     owners[slot] = owner;
     epochs[slot] = epoch;

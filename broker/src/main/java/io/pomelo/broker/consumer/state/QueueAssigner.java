@@ -50,7 +50,7 @@ public final class QueueAssigner {
           computeQuotas(
               subscription.getQueues().getTopicId(), slotSet, members.size(), stayingRanks);
       revokeExcessQueues(subscription, slotSet.getSlots(), freeQuotas);
-      grantUnownedQueues(subscription, slotSet.getSlots(), freeQuotas);
+      assignUnownedQueues(subscription, slotSet.getSlots(), freeQuotas);
     }
   }
 
@@ -94,7 +94,7 @@ public final class QueueAssigner {
     }
   }
 
-  private void grantUnownedQueues(Subscription subscription, int[] slots, int[] freeQuotas) {
+  private void assignUnownedQueues(Subscription subscription, int[] slots, int[] freeQuotas) {
     OwnershipTable ownership = subscription.getOwnership();
     // The free quotas add up to the unowned and revoked queues, so the rank stays in bounds.
     int rank = 0;
@@ -106,7 +106,7 @@ public final class QueueAssigner {
         freeQuotas[rank]--;
         Member member = subscription.getMembers().get(rank);
         markChanged(member);
-        ownership.grantQueue(slot, member, member.getVersion());
+        ownership.assignQueue(slot, member, member.getVersion());
       }
     }
   }

@@ -140,7 +140,7 @@ public final class LatestStarts {
     Runnable proposal =
         () -> {
           if (startMs.isPresent()) {
-            // The join's response then has the grants.
+            // The join's response then has the assignments.
             confirmedIds.forEach(id -> proposeConfirmation(id, Long.MAX_VALUE));
           }
           continuation.run();

@@ -3,7 +3,7 @@ package io.pomelo.broker.consumer.subscription;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.consumer.progress.KeyReplayScan;
 import io.pomelo.broker.consumer.progress.ProgressReplacement;
-import io.pomelo.broker.consumer.state.GrantSuspensions.Suspension;
+import io.pomelo.broker.consumer.state.AssignmentSuspensions.Suspension;
 import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.Subscription;
 import io.pomelo.broker.core.BrokerContext;

@@ -148,7 +148,7 @@ public final class SubscriptionMerger {
     long localSequence = command.body().readLong();
     long startPosition = command.body().readLong();
     List<QueueOffset> offsets = Wire.readList(command.body(), QueueOffset::decode);
-    // The commands of version 0.2 lack this field, and their grants must replay unchanged.
+    // The commands of version 0.2 lack this field, and their assignments must replay unchanged.
     boolean needsConfirmation = command.body().isReadable() && command.body().readBoolean();
     Plan plan;
     try {
@@ -192,7 +192,7 @@ public final class SubscriptionMerger {
       }
       case REWIND -> {
         Subscription subscription = Objects.requireNonNull(directory.findSubscription(remote.id()));
-        state.renewGrants(subscription, setOffsets(subscription, offsets));
+        state.renewAssignments(subscription, setOffsets(subscription, offsets));
         state.requireAlignment(subscription, context.dispatcher().getCommandPosition());
         directory.incrementSubscriptionVersion(remote.id().topicId());
         registry.putHistory(merged, startPosition);

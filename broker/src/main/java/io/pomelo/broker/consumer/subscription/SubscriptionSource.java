@@ -41,7 +41,7 @@ final class SubscriptionSource {
   private final BrokerContext context;
   private final QueueTable queueTable;
   private final SubscriptionMerger merger;
-  private final GroupClock groupClock;
+  private final CommandTimeEstimator groupClock;
   private final int groupId;
   private final SourceCoverage coverage;
 
@@ -85,7 +85,7 @@ final class SubscriptionSource {
       BrokerContext context,
       QueueTable queueTable,
       SubscriptionMerger merger,
-      GroupClock groupClock,
+      CommandTimeEstimator groupClock,
       int groupId,
       long confirmedMs) {
     this.context = context;

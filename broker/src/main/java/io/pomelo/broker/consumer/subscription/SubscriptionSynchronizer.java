@@ -49,7 +49,7 @@ public final class SubscriptionSynchronizer {
   private final QueueTable queueTable;
   private final SubscriptionRegistry registry;
   private final SubscriptionMerger merger;
-  private final GroupClock groupClock;
+  private final CommandTimeEstimator groupClock;
   private final SubscriptionHorizon horizon;
   private final LatestStarts latestStarts;
   private final StartAligner startAligner;
@@ -79,7 +79,7 @@ public final class SubscriptionSynchronizer {
     queueTable = state.getQueueTable();
     registry = state.getRegistry();
     merger = new SubscriptionMerger(context, state);
-    groupClock = new GroupClock(context);
+    groupClock = new CommandTimeEstimator(context);
     horizon = new SubscriptionHorizon(context, state, () -> activeSources);
     startAligner = new StartAligner(context, state);
     latestStarts = new LatestStarts(context, state, merger, horizon);

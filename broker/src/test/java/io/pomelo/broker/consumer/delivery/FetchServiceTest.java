@@ -56,15 +56,15 @@ class FetchServiceTest {
   void keyFilterTurnsOtherKeysIntoGapsUpToTheEndOffset() {
     TestMember member = TestMember.joinGroup(fixture, "stock", 1, orders);
 
-    assertThat(fetchEntries(fixture, newKeyFetch(member, member.getGrant(1).epoch())))
+    assertThat(fetchEntries(fixture, newKeyFetch(member, member.getAssignment(1).epoch())))
         .containsExactly(
             TestEntry.ofGap(1, 1, 3), TestEntry.ofRecord(1, 3, "a3"), TestEntry.ofGap(1, 4, 5));
   }
 
   @Test
-  void endedGrantIsDistinguishedFromAnUnappliedOne() {
+  void endedAssignmentIsDistinguishedFromAnUnappliedOne() {
     TestMember member = TestMember.joinGroup(fixture, "stock", 1, orders);
-    int epoch = member.getGrant(1).epoch();
+    int epoch = member.getAssignment(1).epoch();
     TestMember.joinGroup(fixture, "stock", 2, orders);
     member.releaseRevokedQueues();
 

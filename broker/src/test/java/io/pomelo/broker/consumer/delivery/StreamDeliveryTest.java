@@ -126,7 +126,7 @@ class StreamDeliveryTest {
     TestStream stream = new TestStream(fixture, member.getMembershipId(), UNLIMITED_CREDIT);
 
     stream.connection.setDeliveryMemory(false);
-    stream.addQueues(new StreamQueue(0, member.getGrant(0).epoch(), 0));
+    stream.addQueues(new StreamQueue(0, member.getAssignment(0).epoch(), 0));
     fixture.advanceMs(100);
 
     assertThat(stream.takeBodies()).map(String::length).containsExactly(5);
@@ -353,7 +353,7 @@ class StreamDeliveryTest {
     producer.send(newMessage(15, "released"), newMessage(0, "kept"));
     fixture.storage.evictCache();
     fixture.executors.coldRead.setPaused(true);
-    int epoch = member.getGrant(0).epoch();
+    int epoch = member.getAssignment(0).epoch();
     TestStream stream = new TestStream(fixture, member.getMembershipId(), UNLIMITED_CREDIT);
     stream.addQueues(new StreamQueue(15, epoch, 0), new StreamQueue(0, epoch, 0));
 
@@ -369,7 +369,7 @@ class StreamDeliveryTest {
   @Test
   void queueCanBePausedAndRepositioned() {
     TestStream stream = member.openStream(UNLIMITED_CREDIT);
-    int epoch = member.getGrant(0).epoch();
+    int epoch = member.getAssignment(0).epoch();
     stream.removeQueue(0);
     producer.send(newMessage(0, "0"), newMessage(0, "1"));
     stream.addQueues(new StreamQueue(0, epoch, 3));

@@ -39,7 +39,7 @@ class StreamLifecycleTest {
   }
 
   @Test
-  void streamThatIsAheadOfTheReplicaStartsWhenItsGrantIsApplied() {
+  void streamThatIsAheadOfTheReplicaStartsWhenItsAssignmentIsApplied() {
     producer.send(TestMessage.of(orders, "a", "created"));
     TestStream early = new TestStream(fixture, member.getMembershipId() + 1, UNLIMITED_CREDIT);
     early.addQueues(new StreamQueue(0, 2, 0));
@@ -48,16 +48,16 @@ class StreamLifecycleTest {
     assertThat(early.takeBodies()).isEmpty();
     member.leaveGroup();
     assertThat(early.takeBodies()).containsExactly("created");
-    fixture.advanceMs(2 * UnappliedGrants.TIMEOUT_MS);
+    fixture.advanceMs(2 * UnappliedAssignments.TIMEOUT_MS);
     assertThat(early.takeCloseCodes()).isEmpty();
   }
 
   @Test
-  void streamIsClosedIfItsMembershipOrGrantIsNeverApplied() {
+  void streamIsClosedIfItsMembershipOrAssignmentIsNeverApplied() {
     TestStream unknown = new TestStream(fixture, 99, UNLIMITED_CREDIT);
     stream.addQueues(new StreamQueue(0, 99, 0));
 
-    fixture.advanceMs(UnappliedGrants.TIMEOUT_MS);
+    fixture.advanceMs(UnappliedAssignments.TIMEOUT_MS);
 
     assertThat(unknown.takeCloseCodes()).containsExactly(ErrorCode.REPLICA_UNAVAILABLE);
     assertThat(stream.takeCloseCodes()).containsExactly(ErrorCode.REPLICA_UNAVAILABLE);

@@ -16,12 +16,12 @@ import io.pomelo.broker.consumer.state.ProgressTable;
 import io.pomelo.broker.consumer.state.QueueAssigner;
 import io.pomelo.broker.consumer.state.Subscription;
 import io.pomelo.broker.consumer.state.TopicQueues;
-import io.pomelo.broker.core.MemoryLedger;
+import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
+import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.consumer.QueueCommit;
-import io.pomelo.protocol.consumer.QueueGrant;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.frame.FrameType;
@@ -49,7 +49,7 @@ class AssignmentTest {
   }
 
   @Test
-  void queueIsGrantedOnlyAfterItsRelease() {
+  void queueIsAssignedOnlyAfterItsRelease() {
     TestMember first = joinOrders(1);
     TestMember second = joinOrders(2);
 
@@ -60,10 +60,10 @@ class AssignmentTest {
 
     first.releaseRevokedQueues();
     assertThat(second.connection.takePushes(FrameType.ASSIGNMENT_CHANGED)).hasSize(1);
-    assertThat(second.sendHeartbeat().grants())
-        .extracting(QueueGrant::queueId)
+    assertThat(second.sendHeartbeat().assignedQueues())
+        .extracting(QueueAssignment::queueId)
         .containsExactly(3, 4, 5);
-    assertThat(first.sendHeartbeat().grants()).isEmpty();
+    assertThat(first.sendHeartbeat().assignedQueues()).isEmpty();
   }
 
   @Test
@@ -83,7 +83,7 @@ class AssignmentTest {
     assertThat(staying.getQueueIds()).containsExactly(0, 1, 2, 3, 5);
 
     staying.leaveGroup();
-    assertThat(leaving.sendHeartbeat().grants()).isEmpty();
+    assertThat(leaving.sendHeartbeat().assignedQueues()).isEmpty();
     leaving.leaveGroup();
     leaving.beginLeave();
     assertThat(joinOrders(3).getQueueIds()).hasSize(6);
@@ -100,8 +100,8 @@ class AssignmentTest {
     for (TestMember member : List.of(members.get(0), members.get(2))) {
       AssignmentUpdate update = member.sendHeartbeat();
       assertThat(update.revokedQueueIds()).isEmpty();
-      assertThat(update.grants())
-          .extracting(QueueGrant::queueId)
+      assertThat(update.assignedQueues())
+          .extracting(QueueAssignment::queueId)
           .hasSize(1)
           .isSubsetOf(members.get(1).getQueueIds());
     }
@@ -113,23 +113,25 @@ class AssignmentTest {
     TestMember repeated = joinGroup(fixture, "stock", 1, orders, fixture.createTopic("retries", 1));
 
     assertThat(repeated.getMembershipId()).isEqualTo(member.getMembershipId());
-    assertThat(repeated.getGrant(0)).isEqualTo(member.getGrant(0));
-    assertThat(member.sendHeartbeat().grants()).extracting(QueueGrant::queueId).containsExactly(6);
+    assertThat(repeated.getAssignment(0)).isEqualTo(member.getAssignment(0));
+    assertThat(member.sendHeartbeat().assignedQueues())
+        .extracting(QueueAssignment::queueId)
+        .containsExactly(6);
   }
 
   @Test
-  void delayedReleaseDoesNotEndALaterGrantToTheSameMember() {
+  void delayedReleaseDoesNotEndALaterAssignmentToTheSameMember() {
     TestMember first = joinOrders(1);
-    QueueGrant oldGrant = first.getGrant(5);
+    QueueAssignment oldAssignment = first.getAssignment(5);
     joinOrders(2).leaveGroup();
     first.releaseRevokedQueues();
     TestMember third = joinOrders(3);
 
     assertThat(
             first.sendCommits(
-                List.of(new QueueCommit(5, oldGrant.epoch(), oldGrant.progress(), true))))
+                List.of(new QueueCommit(5, oldAssignment.epoch(), oldAssignment.progress(), true))))
         .containsExactly(5);
-    assertThat(third.sendHeartbeat().grants()).isEmpty();
+    assertThat(third.sendHeartbeat().assignedQueues()).isEmpty();
   }
 
   @Test
@@ -223,7 +225,7 @@ class AssignmentTest {
     int[] queueCounts = new int[memberCount];
 
     for (int groupId = 0; groupId < groupCount; groupId++) {
-      ConsumerGroup group = new ConsumerGroup("stock", new MemoryLedger(0));
+      ConsumerGroup group = new ConsumerGroup("stock", new MemoryAccounting(0));
       Subscription subscription =
           new Subscription(
               group,
@@ -236,7 +238,8 @@ class AssignmentTest {
       }
       new QueueAssigner(_ -> false).rebalanceQueues(subscription);
       for (Member member : subscription.getMembers()) {
-        queueCounts[(int) member.getMemberId()] += member.getAssignmentSince(0, 0).grants().size();
+        queueCounts[(int) member.getMemberId()] +=
+            member.getAssignmentSince(0, 0).assignedQueues().size();
       }
     }
 

@@ -51,8 +51,8 @@ class LateStartTest {
     assertThat(
             executeRequest(FrameType.JOIN_GROUP, join)
                 .decodeBody(AssignmentUpdate::decode)
-                .grants())
-        .extracting(grant -> grant.progress().watermark())
+                .assignedQueues())
+        .extracting(queueAssignment -> queueAssignment.progress().watermark())
         .containsExactly(1L);
   }
 

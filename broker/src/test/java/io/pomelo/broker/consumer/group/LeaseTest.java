@@ -195,7 +195,7 @@ class LeaseTest {
 
     assertThat(owner.connection.takeResponse(repeatedJoin).orElseThrow().errorCode())
         .isEqualTo(ErrorCode.UNKNOWN_MEMBER);
-    assertThat(standby.sendHeartbeat().grants()).hasSize(1);
+    assertThat(standby.sendHeartbeat().assignedQueues()).hasSize(1);
   }
 
   @Test
@@ -243,7 +243,7 @@ class LeaseTest {
     assertRefused(ErrorCode.UNKNOWN_MEMBER, () -> owner.openStream(1));
     FetchRequest fetch =
         new FetchRequest(
-            owner.getMembershipId(), owner.getGrant(0).epoch(), 0, 0, 1, KeyHash.NO_KEY, 1);
+            owner.getMembershipId(), owner.getAssignment(0).epoch(), 0, 0, 1, KeyHash.NO_KEY, 1);
     assertRefused(ErrorCode.UNKNOWN_MEMBER, () -> TestEntry.fetchEntries(fixture, fetch));
     assertThat(standby.openStream(1).takeBodies()).containsExactly("created");
   }

@@ -15,8 +15,8 @@ import io.pomelo.broker.consumer.state.ProgressTable;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.consumer.QueueCommit;
-import io.pomelo.protocol.consumer.QueueGrant;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.inspection.Cursor;
@@ -53,15 +53,15 @@ class ProgressTest {
     first.commitProgress(0, 2);
     first.leaveGroup();
 
-    assertThat(joinGroup(fixture, "stock", 2, orders).getGrant(0).progress())
+    assertThat(joinGroup(fixture, "stock", 2, orders).getAssignment(0).progress())
         .isEqualTo(new QueueProgress(4, List.of(new OffsetRange(5, 6), new OffsetRange(8, 10))));
   }
 
   @Test
-  void commitIsRejectedPastTheQueueEndOrWithoutTheGrant() {
+  void commitIsRejectedPastTheQueueEndOrWithoutTheAssignment() {
     TestMember owner = joinGroup(fixture, "stock", 1, orders);
     TestMember other = joinGroup(fixture, "stock", 2, orders);
-    int epoch = owner.getGrant(0).epoch();
+    int epoch = owner.getAssignment(0).epoch();
     QueueProgress progress = new QueueProgress(5, List.of());
 
     assertThat(owner.commitProgress(0, 11)).containsExactly(0);
@@ -83,7 +83,7 @@ class ProgressTest {
     joinGroup(fixture, latest).leaveGroup();
     sendTenMessages();
 
-    assertThat(joinGroup(fixture, latest).getGrant(0).progress().watermark()).isEqualTo(10);
+    assertThat(joinGroup(fixture, latest).getAssignment(0).progress().watermark()).isEqualTo(10);
     assertThat(getConsumers().getSubscriptionVersion()).isEqualTo(1);
   }
 
@@ -122,7 +122,9 @@ class ProgressTest {
     assertThat(joinGroup(fixture, "audit", 1, orders).getMembershipId())
         .isGreaterThan(departed.getMembershipId());
     first.releaseRevokedQueues();
-    assertThat(second.sendHeartbeat().grants()).extracting(QueueGrant::queueId).containsExactly(1);
+    assertThat(second.sendHeartbeat().assignedQueues())
+        .extracting(QueueAssignment::queueId)
+        .containsExactly(1);
   }
 
   @Test
@@ -151,7 +153,7 @@ class ProgressTest {
 
     fixture.restart();
 
-    assertThat(member.sendJoin().grants().getFirst().progress())
+    assertThat(member.sendJoin().assignedQueues().getFirst().progress())
         .isEqualTo(new QueueProgress(6, List.of(new OffsetRange(8, 9))));
   }
 

@@ -8,7 +8,7 @@ import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.inspection.SubscriptionId;
-import io.pomelo.protocol.inspection.SuspendGrantsRequest;
+import io.pomelo.protocol.inspection.SuspendAssignmentsRequest;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -19,7 +19,7 @@ class SuspensionTest {
   private final TestMember member = TestMember.joinGroup(fixture, "stock", 1, orders);
 
   @Test
-  void queuesAreGrantedOnlyAfterTheLastSuspension() {
+  void queuesAreAssignedOnlyAfterTheLastSuspension() {
     assertThat(sendSuspension(1, true)).isEqualTo(2);
     member.releaseRevokedQueues();
     assertThat(sendSuspension(2, true)).isZero();
@@ -36,9 +36,9 @@ class SuspensionTest {
     fixture.restart();
     TestMember successor = TestMember.joinGroup(fixture, "stock", 2, orders);
 
-    TestMember.advanceWithHeartbeats(fixture, SuspendGrantsRequest.LEASE_MS - 1000, successor);
+    TestMember.advanceWithHeartbeats(fixture, SuspendAssignmentsRequest.LEASE_MS - 1000, successor);
     assertThat(sendSuspension(1, true)).isZero();
-    TestMember.advanceWithHeartbeats(fixture, SuspendGrantsRequest.LEASE_MS - 1000, successor);
+    TestMember.advanceWithHeartbeats(fixture, SuspendAssignmentsRequest.LEASE_MS - 1000, successor);
     assertThat(successor.getQueueIds()).isEmpty();
 
     TestMember.advanceWithHeartbeats(fixture, 2000, successor);
@@ -47,11 +47,11 @@ class SuspensionTest {
 
   /** Returns the number of owned queues. */
   private int sendSuspension(long operationId, boolean isSuspended) {
-    SuspendGrantsRequest request =
-        new SuspendGrantsRequest(
+    SuspendAssignmentsRequest request =
+        new SuspendAssignmentsRequest(
             new SubscriptionId("stock", orders.topicId()), operationId, isSuspended);
     return fixture
-        .executeRequest(new RecordingConnection(), FrameType.SUSPEND_GRANTS, request)
+        .executeRequest(new RecordingConnection(), FrameType.SUSPEND_ASSIGNMENTS, request)
         .decodeBody(Wire::readVarInt);
   }
 }

@@ -23,7 +23,7 @@ import io.pomelo.client.consumer.queue.OwnedQueue;
 import io.pomelo.client.consumer.queue.OwnedQueues;
 import io.pomelo.client.consumer.queue.PrefetchBudget;
 import io.pomelo.client.consumer.queue.StartedKeys;
-import io.pomelo.client.consumer.queue.StoppingGrants;
+import io.pomelo.client.consumer.queue.StoppingAssignments;
 import io.pomelo.client.consumer.retry.FailureHandler;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.record.MessageRecord;
@@ -56,7 +56,7 @@ public final class HandlerDispatcher implements TaskOwner, Handover.OffsetRefetc
   private final Refetcher refetcher;
   private final Runnable budgetListener;
   private final BlockedKeys blockedKeys = new BlockedKeys();
-  private final StoppingGrants stoppingGrants;
+  private final StoppingAssignments stoppingAssignments;
   private final SlowCallMonitor slowCallMonitor;
   private final HotKeyGuard hotKeyGuard;
   private final Deadline closeDeadline;
@@ -79,7 +79,7 @@ public final class HandlerDispatcher implements TaskOwner, Handover.OffsetRefetc
     this.messages = new MessageBuffer(context.options().isEmbedded());
     this.refetcher = new Refetcher(context, replicas, messages, membershipId, this::advanceFifo);
     this.budgetListener = budgetListener;
-    this.stoppingGrants = queues.getStoppingGrants();
+    this.stoppingAssignments = queues.getStoppingAssignments();
     this.closeDeadline = new Deadline(context.getClock());
     this.hotKeyGuard = new HotKeyGuard(context, messages);
     this.slowCallMonitor = new SlowCallMonitor(context, queues, messages, this);
@@ -216,7 +216,7 @@ public final class HandlerDispatcher implements TaskOwner, Handover.OffsetRefetc
       queue.getFifos().stream()
           .filter(fifo -> fifo.getState() != State.RUNNING)
           .forEach(messages::removeFifo);
-      stoppingGrants.updateGrant(queue);
+      stoppingAssignments.updateAssignment(queue);
     }
     if (!stoppedQueues.isEmpty()) {
       context.handlerPool().cancelStoppedTasks();
@@ -236,7 +236,7 @@ public final class HandlerDispatcher implements TaskOwner, Handover.OffsetRefetc
 
   /** Returns whether a closing source, whose queues are stopped, need not wait for any call. */
   public boolean isDrained() {
-    return stoppingGrants.isEmpty()
+    return stoppingAssignments.isEmpty()
         || closeDeadline.hasPassed()
         || context.handlerPool().isAbandoned();
   }
@@ -306,15 +306,15 @@ public final class HandlerDispatcher implements TaskOwner, Handover.OffsetRefetc
     if (fifo.getMessageCount() > 0 && fifo.getFirstMessage().isReleased()) {
       messages.dropMessages(fifo, 0);
     }
-    // A newer grant may have suspended the same key.
+    // A newer assignment may have suspended the same key.
     isResumeDue |= queue.isStopped() && fifo.getState() == State.RUNNING;
     fifo.resumeWaiters();
     if (queue.isStopped()) {
       messages.removeFifo(fifo);
-      stoppingGrants.updateGrant(queue);
+      stoppingAssignments.updateAssignment(queue);
     } else if (fifo.getMessageCount() == 0 && !fifo.hasDroppedMessages()) {
       messages.removeFifo(fifo);
-    } else if (!queue.isDispatchable() || stoppingGrants.isKeyRunning(fifo)) {
+    } else if (!queue.isDispatchable() || stoppingAssignments.isKeyRunning(fifo)) {
       // This wait lasts as long as another handler call, so it must hold no budget.
       messages.dropMessages(fifo, 0);
       suspendFifo(fifo);

@@ -95,13 +95,13 @@ final class SlowCallMonitor {
       nextLogLine.setAfter(LOG_INTERVAL);
       LOGGER.warn("The key of {} is blocked: {}", message, description);
     }
-    // The call may belong to an earlier grant, and then blocks the key of the current one.
+    // The call may belong to an earlier assignment, and then blocks the key of the current one.
     OwnedQueue queue = queues.findQueue(task.getFifo().getQueue().getQueueId());
     if (queue == null || queue.isStopped()) {
       return;
     }
     long startMs = context.getClock().getWallTimeMs() - duration.toMillis();
-    if (queue.isAcknowledgedByGrant(message.getOffset())
+    if (queue.isAcknowledgedByAssignment(message.getOffset())
         || dispatcher
             .getBlockedKeys()
             .recordFailure(queue, message, description, startMs)
@@ -112,7 +112,8 @@ final class SlowCallMonitor {
       }
       abandonCall(call, task);
     } else if (hasAcknowledgedMessage(queue, message, task.getCallSize())) {
-      // Only a key's first message is reported, so the leader announces the others with a grant.
+      // Only a key's first message is reported, so the leader announces the others with an
+      // assignment.
       abandonCall(call, task);
     }
   }
@@ -128,7 +129,7 @@ final class SlowCallMonitor {
       OwnedQueue queue, BufferedMessage first, int count) {
     BufferedMessage message = first;
     for (int index = 0; index < count && message != null; index++) {
-      if (queue.isAcknowledgedByGrant(message.getOffset())) {
+      if (queue.isAcknowledgedByAssignment(message.getOffset())) {
         return true;
       }
       message = message.getNext();

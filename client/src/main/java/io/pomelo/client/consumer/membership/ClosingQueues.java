@@ -41,7 +41,7 @@ final class ClosingQueues {
       handlerPool.cancelStoppedTasks();
       List<OwnedQueue> idleQueues = new ArrayList<>();
       for (OwnedQueue queue : queues.listQueues()) {
-        if (queue.hasRunningTasksOfAnyGrant()) {
+        if (queue.hasRunningTasksOfAnyAssignment()) {
           releaser.revokeQueue(queue.getQueueId());
         } else {
           idleQueues.add(queue);
@@ -78,7 +78,7 @@ final class ClosingQueues {
   /** Returns the queues in which a call is running or may start. The set only shrinks. */
   List<Integer> listRetainedQueueIds() {
     return Stream.concat(
-            queues.getStoppingGrants().listQueueIds().stream(),
+            queues.getStoppingAssignments().listQueueIds().stream(),
             queues.listQueues().stream()
                 .filter(queue -> !queue.isStopped())
                 .map(OwnedQueue::getQueueId))

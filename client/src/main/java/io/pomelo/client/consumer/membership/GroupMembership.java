@@ -17,7 +17,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.LeaveGroupRequest;
-import io.pomelo.protocol.consumer.QueueGrant;
+import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.consumer.StreamClosed;
 import io.pomelo.protocol.frame.FrameType;
 import java.time.Duration;
@@ -103,33 +103,35 @@ final class GroupMembership {
   }
 
   /**
-   * Processes the grants and revocations that are newer than the known version. An update with a
-   * queue that the consumer's layout lacks is ignored, and requested again with the newer layout.
+   * Processes the assignments and revocations that are newer than the known version. An update with
+   * a queue that the consumer's layout lacks is ignored, and requested again with the newer layout.
    */
   void applyUpdate(AssignmentUpdate update) {
     boolean isLayoutCurrent =
         sourceSet.requireVersion(update.metadataVersion(), leader.getLeaderId());
     if (update.version() <= version
         || !(isLayoutCurrent
-            || update.grants().stream().allMatch(grant -> findTopic(grant) != null))) {
+            || update.assignedQueues().stream()
+                .allMatch(queueAssignment -> findTopic(queueAssignment) != null))) {
       return;
     }
-    List<OwnedQueue> grantedQueues = new ArrayList<>();
+    List<OwnedQueue> assignedQueues = new ArrayList<>();
     List<OwnedQueue> replacedQueues = new ArrayList<>();
-    for (QueueGrant grant : update.grants()) {
-      SubscribedTopic topic = findTopic(grant);
-      if (grant.epoch() > version && topic != null) {
-        Optional.ofNullable(queues.findQueue(grant.queueId())).ifPresent(replacedQueues::add);
-        OwnedQueue queue = queues.addQueue(topic, grant);
-        grantedQueues.add(queue);
-        if (!grant.isHandoverComplete()) {
+    for (QueueAssignment queueAssignment : update.assignedQueues()) {
+      SubscribedTopic topic = findTopic(queueAssignment);
+      if (queueAssignment.epoch() > version && topic != null) {
+        Optional.ofNullable(queues.findQueue(queueAssignment.queueId()))
+            .ifPresent(replacedQueues::add);
+        OwnedQueue queue = queues.addQueue(topic, queueAssignment);
+        assignedQueues.add(queue);
+        if (!queueAssignment.isHandoverComplete()) {
           sourceSet.beginHandover(queue, dispatcher, handovers);
         }
       }
     }
     dispatcher.stopQueues(replacedQueues);
     update.revokedQueueIds().forEach(releaser::revokeQueue);
-    stream.updateQueues(List.of(), grantedQueues);
+    stream.updateQueues(List.of(), assignedQueues);
     version = update.version();
   }
 
@@ -158,12 +160,12 @@ final class GroupMembership {
     }
   }
 
-  /** Stops the queues whose grants {@code update} replaces, after {@link #beginClose}. */
+  /** Stops the queues whose assignments {@code update} replaces, after {@link #beginClose}. */
   void stopReplacedQueues(AssignmentUpdate update) {
     dispatcher.stopQueues(
-        update.grants().stream()
-            .filter(grant -> grant.epoch() > version)
-            .map(grant -> queues.findQueue(grant.queueId()))
+        update.assignedQueues().stream()
+            .filter(queueAssignment -> queueAssignment.epoch() > version)
+            .map(queueAssignment -> queues.findQueue(queueAssignment.queueId()))
             .filter(Objects::nonNull)
             .toList());
   }
@@ -209,9 +211,11 @@ final class GroupMembership {
   }
 
   /** Returns null if the queue of {@code grant} is not known yet, or has been removed. */
-  private @Nullable SubscribedTopic findTopic(QueueGrant grant) {
-    SubscribedTopic topic = topics.findTopic(grant.topicId());
-    return topic != null && topic.hasQueue(queues.getGroupId(), grant.queueId()) ? topic : null;
+  private @Nullable SubscribedTopic findTopic(QueueAssignment queueAssignment) {
+    SubscribedTopic topic = topics.findTopic(queueAssignment.topicId());
+    return topic != null && topic.hasQueue(queues.getGroupId(), queueAssignment.queueId())
+        ? topic
+        : null;
   }
 
   /** A failure is ignored, because the membership also ends with its lease. */

@@ -53,7 +53,7 @@ final class QueueReleaser {
     List<OwnedQueue> drainedQueues =
         revocations.stream()
             .map(Revocation::getQueue)
-            .filter(queue -> queue.isStopped() || !queue.hasRunningTasksOfAnyGrant())
+            .filter(queue -> queue.isStopped() || !queue.hasRunningTasksOfAnyAssignment())
             .toList();
     dispatcher.stopQueues(drainedQueues);
     committer.releaseQueues(drainedQueues);
@@ -77,7 +77,7 @@ final class QueueReleaser {
     }
   }
 
-  /** Includes the calls of earlier grants. */
+  /** Includes the calls of earlier assignments. */
   private Map<Integer, Long> measureLongestCalls() {
     Map<Integer, Long> callNanosByQueueId = new HashMap<>();
     long nowNanos = context.getClock().getMonotonicNanos();

@@ -61,7 +61,7 @@ public final class DeferredCall {
     return task.getFifo().getQueue().isRemoved();
   }
 
-  /** Without the lease, the grant may be lost although {@link #isGrantLost} returns false. */
+  /** Without the lease, the assignment may be lost although {@link #isGrantLost} returns false. */
   public boolean hasLease() {
     return task.getOwner().hasLease();
   }

@@ -87,7 +87,7 @@ public final class BlockedKeys {
 
   public List<TopicFailures> createReport() {
     removeResolvedEntries();
-    // The response must not affect an entry that a later grant puts in place of one of these.
+    // The response must not affect an entry that a later assignment puts in place of one of these.
     entriesByPosition.values().forEach(entry -> entry.wasReported = true);
     Map<Integer, Long> countsByTopicId =
         entriesByPosition.values().stream()

@@ -27,7 +27,7 @@ public final class KeyFifo {
     RUNNING,
     /**
      * For a retry delay, a refetch, the lease, a paused queue, or the key's call of an earlier
-     * grant.
+     * assignment.
      */
     WAITING
   }

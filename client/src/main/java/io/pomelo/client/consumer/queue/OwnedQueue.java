@@ -6,8 +6,8 @@ import io.pomelo.client.consumer.options.PollDemand;
 import io.pomelo.client.consumer.options.SubscribedTopic;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.consumer.QueueCommit;
-import io.pomelo.protocol.consumer.QueueGrant;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
@@ -20,21 +20,24 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One grant of a queue to this consumer, and the progress made under it. */
+/** One assignment of a queue to this consumer, and the progress made under it. */
 public final class OwnedQueue {
-  /** A longer range that the grant acknowledges is skipped by repositioning the delivery stream. */
+  /**
+   * A longer range that the assignment acknowledges is skipped by repositioning the delivery
+   * stream.
+   */
   private static final int MAX_STREAMED_RANGE = 16_384;
 
   private final OwnedQueues owner;
   private final SubscribedTopic topic;
   private final QueueMetadata metadata;
-  private final QueueProgress grantProgress;
+  private final QueueProgress assignmentProgress;
 
-  // Copied from the grant and the metadata, which would each cost a message a cache miss.
+  // Copied from the assignment and the metadata, which would each cost a message a cache miss.
   private final int queueId;
   private final int queueIndex;
   private final int epoch;
-  private final boolean hasGrantRanges;
+  private final boolean hasAssignmentRanges;
   private final String topicName;
   private final boolean isRetryQueue;
   private final boolean hasSelector;
@@ -52,11 +55,11 @@ public final class OwnedQueue {
   /** No commit acknowledges this offset or a higher one; see {@link #limitCommits}. */
   private long commitEndOffset = Long.MAX_VALUE;
 
-  /** Null, or the keys whose messages below the watermark of the grant are delivered too. */
+  /** Null, or the keys whose messages below the watermark of the assignment are delivered too. */
   private @Nullable Set<Integer> replayedKeys;
 
   private long nextOffset;
-  private int grantRangeIndex;
+  private int assignmentRangeIndex;
   private int runningTaskCount;
   private boolean progressChanged;
 
@@ -72,20 +75,21 @@ public final class OwnedQueue {
   /** Whether the queue is paused or stopped. */
   private volatile boolean halted;
 
-  OwnedQueue(OwnedQueues owner, SubscribedTopic topic, QueueGrant grant) {
+  OwnedQueue(OwnedQueues owner, SubscribedTopic topic, QueueAssignment queueAssignment) {
     this.owner = owner;
     this.topic = topic;
     this.metadata =
-        Objects.requireNonNull(topic.metadata().findQueue(owner.getGroupId(), grant.queueId()));
-    this.grantProgress = grant.progress();
-    this.queueId = grant.queueId();
+        Objects.requireNonNull(
+            topic.metadata().findQueue(owner.getGroupId(), queueAssignment.queueId()));
+    this.assignmentProgress = queueAssignment.progress();
+    this.queueId = queueAssignment.queueId();
     this.queueIndex = metadata.index();
-    this.epoch = grant.epoch();
-    this.hasGrantRanges = !grantProgress.ranges().isEmpty();
+    this.epoch = queueAssignment.epoch();
+    this.hasAssignmentRanges = !assignmentProgress.ranges().isEmpty();
     this.topicName = topic.metadata().name();
     this.isRetryQueue = topic.isRetryTopic();
     this.hasSelector = !topic.selector().selectsAll();
-    this.nextOffset = grant.progress().watermark();
+    this.nextOffset = queueAssignment.progress().watermark();
   }
 
   ClusterMetadata getClusterMetadata() {
@@ -114,7 +118,7 @@ public final class OwnedQueue {
     return queueIndex;
   }
 
-  /** Returns the queue's metadata as of the grant. */
+  /** Returns the queue's metadata as of the assignment. */
   public QueueMetadata getMetadata() {
     return metadata;
   }
@@ -195,9 +199,9 @@ public final class OwnedQueue {
     }
     nextOffset = entries.getEndOffset();
     if (!entries.isRecord()
-        || (hasGrantRanges && trySkipAcknowledged(offset))
+        || (hasAssignmentRanges && trySkipAcknowledged(offset))
         || (replayedKeys != null
-            && offset < grantProgress.watermark()
+            && offset < assignmentProgress.watermark()
             && !replayedKeys.contains(
                 (int) MessageRecord.getKeyHash(buffer, entries.getRecordIndex())))
         || (hasSelector && !topic.selector().matchesRecord(buffer, entries.getRecordIndex()))) {
@@ -210,22 +214,24 @@ public final class OwnedQueue {
 
   /** Returns whether an earlier owner acknowledged {@code offset}. Offsets must not decrease. */
   private boolean trySkipAcknowledged(long offset) {
-    List<OffsetRange> ranges = grantProgress.ranges();
-    while (grantRangeIndex < ranges.size() && ranges.get(grantRangeIndex).endOffset() <= offset) {
-      grantRangeIndex++;
+    List<OffsetRange> ranges = assignmentProgress.ranges();
+    while (assignmentRangeIndex < ranges.size()
+        && ranges.get(assignmentRangeIndex).endOffset() <= offset) {
+      assignmentRangeIndex++;
     }
-    if (grantRangeIndex == ranges.size() || offset < ranges.get(grantRangeIndex).startOffset()) {
+    if (assignmentRangeIndex == ranges.size()
+        || offset < ranges.get(assignmentRangeIndex).startOffset()) {
       return false;
     }
-    if (ranges.get(grantRangeIndex).endOffset() - offset > MAX_STREAMED_RANGE) {
-      nextOffset = ranges.get(grantRangeIndex).endOffset();
+    if (ranges.get(assignmentRangeIndex).endOffset() - offset > MAX_STREAMED_RANGE) {
+      nextOffset = ranges.get(assignmentRangeIndex).endOffset();
       owner.repositionQueue(this);
     }
     return true;
   }
 
-  public boolean isAcknowledgedByGrant(long offset) {
-    return replayedKeys == null && grantProgress.containsOffset(offset);
+  public boolean isAcknowledgedByAssignment(long offset) {
+    return replayedKeys == null && assignmentProgress.containsOffset(offset);
   }
 
   public boolean isPending(long offset) {
@@ -296,19 +302,19 @@ public final class OwnedQueue {
     if (commitEndOffset < nextOffset) {
       progress = progress.truncateAt(commitEndOffset);
     }
-    if (hasGrantRanges) {
-      progress = progress.mergeWith(grantProgress);
+    if (hasAssignmentRanges) {
+      progress = progress.mergeWith(assignmentProgress);
     }
     return new QueueCommit(queueId, epoch, progress, isReleasable());
   }
 
   /** Returns whether the progress is final: no handler call is running or can start. */
   public boolean isReleasable() {
-    return stopped && !hasRunningTasksOfAnyGrant();
+    return stopped && !hasRunningTasksOfAnyAssignment();
   }
 
-  public boolean hasRunningTasksOfAnyGrant() {
-    return hasRunningTasks() || owner.getStoppingGrants().containsQueue(getQueueId());
+  public boolean hasRunningTasksOfAnyAssignment() {
+    return hasRunningTasks() || owner.getStoppingAssignments().containsQueue(getQueueId());
   }
 
   public @Nullable KeyFifo findFifo(long fifoKey) {
@@ -391,7 +397,7 @@ public final class OwnedQueue {
     return stopped;
   }
 
-  /** Returns whether the grant has left its {@link OwnedQueues}. */
+  /** Returns whether the assignment has left its {@link OwnedQueues}. */
   public boolean isRemoved() {
     return removed;
   }

@@ -4,7 +4,7 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.client.consumer.options.SubscribedTopic;
-import io.pomelo.protocol.consumer.QueueGrant;
+import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -26,7 +26,7 @@ public final class OwnedQueues {
 
   private List<OwnedQueue> changedQueues = new ArrayList<>();
   private final Set<OwnedQueue> repositionedQueues = new LinkedHashSet<>();
-  private final StoppingGrants stoppingGrants = new StoppingGrants();
+  private final StoppingAssignments stoppingAssignments = new StoppingAssignments();
   private volatile int queueCount;
   private final AtomicLong haltVersion = new AtomicLong();
 
@@ -45,8 +45,8 @@ public final class OwnedQueues {
     return groupId;
   }
 
-  public StoppingGrants getStoppingGrants() {
-    return stoppingGrants;
+  public StoppingAssignments getStoppingAssignments() {
+    return stoppingAssignments;
   }
 
   /** Any thread may call this. */
@@ -71,10 +71,10 @@ public final class OwnedQueues {
     haltVersion.incrementAndGet();
   }
 
-  /** Adds a queue, and replaces an earlier grant of it. */
-  public OwnedQueue addQueue(SubscribedTopic topic, QueueGrant grant) {
-    OwnedQueue queue = new OwnedQueue(this, topic, grant);
-    OwnedQueue replaced = queuesById.put(scrambleId(grant.queueId()), queue);
+  /** Adds a queue, and replaces an earlier assignment of it. */
+  public OwnedQueue addQueue(SubscribedTopic topic, QueueAssignment queueAssignment) {
+    OwnedQueue queue = new OwnedQueue(this, topic, queueAssignment);
+    OwnedQueue replaced = queuesById.put(scrambleId(queueAssignment.queueId()), queue);
     if (replaced != null) {
       replaced.markRemoved();
     }

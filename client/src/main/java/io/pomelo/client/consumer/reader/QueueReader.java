@@ -21,8 +21,8 @@ import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
 import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.consumer.QueueDescription;
-import io.pomelo.protocol.consumer.QueueGrant;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.frame.FrameType;
@@ -225,7 +225,7 @@ public final class QueueReader implements MessageSource {
       queue =
           queues.addQueue(
               topic,
-              new QueueGrant(
+              new QueueAssignment(
                   topic.metadata().topicId(),
                   description.queueId(),
                   0,

@@ -188,7 +188,7 @@ public final class SourceSet implements ConsumerKeys {
         queue == null || queue.equals(fifo.getQueue()) ? null : queue.findFifo(fifo.getKey());
     return other != null && other.getState() == KeyFifo.State.RUNNING
         ? other
-        : source.getQueues().getStoppingGrants().findRunningFifo(queueId, fifo.getKey());
+        : source.getQueues().getStoppingAssignments().findRunningFifo(queueId, fifo.getKey());
   }
 
   public void beginClose() {

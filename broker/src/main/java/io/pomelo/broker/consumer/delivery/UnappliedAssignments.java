@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * What streams have asked for ahead of this replica: a client learns of its join and its grants
- * from the leader, often before a follower has applied them.
+ * What streams have asked for ahead of this replica: a client learns of its join and its
+ * assignments from the leader, often before a follower has applied them.
  */
-final class UnappliedGrants {
+final class UnappliedAssignments {
   static final int TIMEOUT_MS = 1000;
 
   // Nothing here has been checked against the group state, so it needs its own limits.
@@ -30,7 +30,7 @@ final class UnappliedGrants {
 
   private int queueCount;
 
-  UnappliedGrants(Clock clock) {
+  UnappliedAssignments(Clock clock) {
     this.clock = clock;
   }
 

@@ -5,7 +5,7 @@ import io.pomelo.broker.core.CommandType;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.inspection.SubscriptionId;
-import io.pomelo.protocol.inspection.SuspendGrantsRequest;
+import io.pomelo.protocol.inspection.SuspendAssignmentsRequest;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** The replicated set of suspensions. A subscription that has one is granted no queue. */
-public final class GrantSuspensions {
+public final class AssignmentSuspensions {
   private static final String SECTION_NAME = "grant-suspensions";
 
   /**
@@ -39,14 +39,14 @@ public final class GrantSuspensions {
 
     public void proposeEnd(Proposer proposer) {
       proposer.proposeCommand(
-          CommandType.SUSPEND_GRANTS,
-          new SuspendGrantsRequest(subscription, operationId, /* isSuspended= */ false));
+          CommandType.SUSPEND_ASSIGNMENTS,
+          new SuspendAssignmentsRequest(subscription, operationId, /* isSuspended= */ false));
     }
   }
 
   private final Set<Suspension> suspensions = new LinkedHashSet<>();
 
-  GrantSuspensions(Checkpoint checkpoint) {
+  AssignmentSuspensions(Checkpoint checkpoint) {
     ByteBuf section = checkpoint.getSection(SECTION_NAME);
     if (section != null) {
       suspensions.addAll(Wire.readList(section, Suspension::decode));

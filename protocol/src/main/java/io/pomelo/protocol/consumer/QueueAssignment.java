@@ -7,13 +7,13 @@ import io.pomelo.protocol.Wire;
 /**
  * Ownership of one queue.
  *
- * @param epoch the member's assignment version at the grant; with the membership id, it identifies
- *     the grant
+ * @param epoch the member's assignment version at the assignment; with the membership id, it
+ *     identifies the assignment
  * @param progress as committed. Stream from its watermark; the stream includes the messages of its
  *     acknowledged ranges, which the client must not dispatch.
  * @param isHandoverComplete whether an earlier owner has seen all sealed predecessors finished
  */
-public record QueueGrant(
+public record QueueAssignment(
     int topicId, int queueId, int epoch, QueueProgress progress, boolean isHandoverComplete)
     implements Encodable {
   @Override
@@ -25,8 +25,8 @@ public record QueueGrant(
     target.writeBoolean(isHandoverComplete);
   }
 
-  public static QueueGrant decode(ByteBuf source) {
-    return new QueueGrant(
+  public static QueueAssignment decode(ByteBuf source) {
+    return new QueueAssignment(
         Wire.readVarInt(source),
         Wire.readVarInt(source),
         Wire.readVarInt(source),

@@ -14,13 +14,13 @@ import java.util.function.LongSupplier;
  * heap, with a checkpoint's copy, and changing an estimate needs a new format version.
  */
 @SuppressWarnings("EnumOrdinal") // The ordinals never leave memory.
-public final class MemoryLedger {
+public final class MemoryAccounting {
   private final int groupId;
   private final long[] usedBytes = new long[MemoryUse.values().length];
   private final Map<MemoryUse, LongSupplier> recounts = new EnumMap<>(MemoryUse.class);
   private long budgetBytes = MemoryUse.UNKNOWN_BUDGET;
 
-  public MemoryLedger(int groupId) {
+  public MemoryAccounting(int groupId) {
     this.groupId = groupId;
   }
 

@@ -6,12 +6,12 @@ import io.pomelo.broker.core.BrokerContext;
  * Estimates the timestamp that this broker group would give a command now, on any replica. One
  * wrong wall clock does not change it.
  */
-final class GroupClock {
+final class CommandTimeEstimator {
   private final BrokerContext context;
   private long commandTimestampMs;
   private long commandMonotonicMs;
 
-  GroupClock(BrokerContext context) {
+  CommandTimeEstimator(BrokerContext context) {
     this.context = context;
   }
 

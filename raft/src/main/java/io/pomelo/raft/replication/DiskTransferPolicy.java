@@ -8,8 +8,8 @@ import io.pomelo.storage.log.CommitLog;
 import java.util.concurrent.TimeUnit;
 
 /** Decides when a leader's disk is so slow that another node should lead. */
-final class DiskHandoverPolicy {
-  private static final long READ_HANDOVER_INTERVAL_MS = 30_000;
+final class DiskTransferPolicy {
+  private static final long READ_TRANSFER_INTERVAL_MS = 30_000;
 
   private final ReplicaContext context;
   private final CommitLog log;
@@ -19,7 +19,7 @@ final class DiskHandoverPolicy {
   private final CommitLatency commitLatency;
   private final DiskLagMonitor diskLag;
 
-  DiskHandoverPolicy(
+  DiskTransferPolicy(
       ReplicaContext context,
       CommitLog log,
       LogPositions positions,
@@ -45,30 +45,31 @@ final class DiskHandoverPolicy {
    * Requires evidence that another disk works. Commits are none: they may have stopped, since a
    * lagging follower needs reads from this disk.
    */
-  boolean isStallHandoverDue() {
+  boolean isStallTransferDue() {
     return isStallTooLong() && hasFollowerSyncedMore();
   }
 
-  void recordHandover() {
-    health.setNextHandoverTimeMs(context.getTimeMs() + RaftTimeouts.DISK_HANDOVER_INTERVAL_MS);
+  void recordTransfer() {
+    health.setNextTransferTimeMs(context.getTimeMs() + RaftTimeouts.DISK_TRANSFER_INTERVAL_MS);
   }
 
   /**
-   * Two nodes that cannot read the same entry would otherwise hand over to each other endlessly.
+   * Two nodes that cannot read the same entry would otherwise transfer leadership to each other
+   * endlessly.
    */
-  boolean isReadHandoverAllowed() {
+  boolean isReadTransferAllowed() {
     return health.isBlockedByDamage()
         || health.isDiskFull()
-        || context.getTimeMs() >= health.getNextReadHandoverTimeMs();
+        || context.getTimeMs() >= health.getNextReadTransferTimeMs();
   }
 
-  void recordReadHandover() {
-    health.setNextReadHandoverTimeMs(context.getTimeMs() + READ_HANDOVER_INTERVAL_MS);
+  void recordReadTransfer() {
+    health.setNextReadTransferTimeMs(context.getTimeMs() + READ_TRANSFER_INTERVAL_MS);
   }
 
   private boolean isStallTooLong() {
     long stallMs = TimeUnit.NANOSECONDS.toMillis(log.getWriteStallNanos());
-    if (!isHandoverCostly()) {
+    if (!isTransferCostly()) {
       return stallMs >= RaftTimeouts.DISK_STALL_MS;
     }
     boolean isBlocking =
@@ -77,9 +78,9 @@ final class DiskHandoverPolicy {
         && (isBlocking || stallMs >= commitLatency.getSlowLatencyMs());
   }
 
-  boolean isSlowDiskHandoverDue() {
+  boolean isSlowDiskTransferDue() {
     long slowTimeMs = diskLag.getSlowTimeMs();
-    if (isHandoverCostly()) {
+    if (isTransferCostly()) {
       return isApplyWaiting() && slowTimeMs >= RaftTimeouts.MAX_DISK_WAIT_MS;
     }
     return slowTimeMs
@@ -91,8 +92,8 @@ final class DiskHandoverPolicy {
   }
 
   /** An election needs several writes in a row, so it takes seconds if the other disks are slow. */
-  private boolean isHandoverCostly() {
-    return context.getTimeMs() < health.getNextHandoverTimeMs()
+  private boolean isTransferCostly() {
+    return context.getTimeMs() < health.getNextTransferTimeMs()
         || commitLatency.getSlowLatencyMs() >= RaftTimeouts.DISK_STALL_MS;
   }
 

@@ -7,9 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** Reads and resets the dead letters of RocketMQ consumers. */
-final class RocketMqLetters {
+final class RocketMqDeadLetters {
 
-  private RocketMqLetters() {}
+  private RocketMqDeadLetters() {}
 
   /** The original's native id and the error are unknown. So is the topic of any other message. */
   static DeadLetter toDeadLetter(MessageDetails copy) {

@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
  * Estimates the median wall time of a broker group's nodes. Timers fire by that time, so a delay
  * that counted from one wrong clock would end early or late.
  */
-final class GroupClock {
+final class MedianWallClock {
   /** The bounds of a peer's wall time minus the local monotonic time. */
   private record Offset(long minMs, long maxMs) {}
 
@@ -19,7 +19,7 @@ final class GroupClock {
   /** An unreachable peer keeps its last reading, which still outvotes one wrong clock. */
   private final Map<Integer, Offset> offsetsByNodeId = new HashMap<>();
 
-  GroupClock(Clock clock) {
+  MedianWallClock(Clock clock) {
     this.clock = clock;
   }
 

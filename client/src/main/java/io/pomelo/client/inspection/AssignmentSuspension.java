@@ -7,7 +7,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.SubscriptionId;
-import io.pomelo.protocol.inspection.SuspendGrantsRequest;
+import io.pomelo.protocol.inspection.SuspendAssignmentsRequest;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.time.Duration;
@@ -25,7 +25,7 @@ import java.util.function.Supplier;
  * <p>A suspension stops all keys, so an attempt ends at its drain timeout. The next one, with a
  * longer timeout, begins only after the calls that outlasted it have returned.
  */
-final class GrantSuspension {
+final class AssignmentSuspension {
   private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(50);
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -48,7 +48,7 @@ final class GrantSuspension {
   /** Completes with false at the drain timeout. */
   private final CompletableFuture<Boolean> release = new CompletableFuture<>();
 
-  private GrantSuspension(LeaderRequests requests, Operation operation, long nowNanos) {
+  private AssignmentSuspension(LeaderRequests requests, Operation operation, long nowNanos) {
     this.requests = requests;
     this.operation = operation;
     long elapsedNanos = nowNanos - operation.startNanos();
@@ -82,10 +82,10 @@ final class GrantSuspension {
                 AsyncLoop.repeatStep(
                     () ->
                         requests
-                            .supplyAfter(Duration.ZERO, GrantSuspension::getMonotonicNanos)
+                            .supplyAfter(Duration.ZERO, AssignmentSuspension::getMonotonicNanos)
                             .thenCompose(
                                 nowNanos ->
-                                    new GrantSuspension(requests, operation, nowNanos)
+                                    new AssignmentSuspension(requests, operation, nowNanos)
                                         .runAttempt(change))));
   }
 
@@ -93,8 +93,8 @@ final class GrantSuspension {
   static CompletableFuture<Void> checkSupport(
       LeaderRequests requests, SubscriptionId subscription, int groupId) {
     // No operation has this id.
-    SuspendGrantsRequest end =
-        new SuspendGrantsRequest(subscription, Long.MAX_VALUE, /* isSuspended= */ false);
+    SuspendAssignmentsRequest end =
+        new SuspendAssignmentsRequest(subscription, Long.MAX_VALUE, /* isSuspended= */ false);
     return requests.sendRequest(groupId, createCall(end)).thenAccept(revokedCount -> {});
   }
 
@@ -136,7 +136,7 @@ final class GrantSuspension {
         () ->
             sendRequest(groupId, /* isSuspended= */ false)
                 .thenCombine(
-                    requests.supplyAfter(RENEWAL_INTERVAL, GrantSuspension::getMonotonicNanos),
+                    requests.supplyAfter(RENEWAL_INTERVAL, AssignmentSuspension::getMonotonicNanos),
                     (revokedCount, nowNanos) -> {
                       if (revokedCount > 0
                           && nowNanos - operation.startNanos() >= RELEASE_TIMEOUT.toNanos()) {
@@ -175,7 +175,7 @@ final class GrantSuspension {
                     "the suspension of the consumers expired in broker group " + groupId);
               }
               return requests
-                  .supplyAfter(RENEWAL_INTERVAL, GrantSuspension::getMonotonicNanos)
+                  .supplyAfter(RENEWAL_INTERVAL, AssignmentSuspension::getMonotonicNanos)
                   .thenAccept(
                       nowNanos -> {
                         if (revokedCount > 0 && nowNanos - drainDeadlineNanos >= 0) {
@@ -195,7 +195,7 @@ final class GrantSuspension {
     return requests.sendRequest(
         groupId,
         createCall(
-            new SuspendGrantsRequest(
+            new SuspendAssignmentsRequest(
                 operation.subscription(),
                 operation.operationId(),
                 isSuspended,
@@ -203,9 +203,9 @@ final class GrantSuspension {
   }
 
   /** The result is the number of awaited queues that are revoked but not yet released. */
-  private static Call<Integer> createCall(SuspendGrantsRequest request) {
+  private static Call<Integer> createCall(SuspendAssignmentsRequest request) {
     return new Call<>(
-        FrameType.SUSPEND_GRANTS,
+        FrameType.SUSPEND_ASSIGNMENTS,
         request,
         response -> {
           Wire.readVarInt(response);

@@ -6,12 +6,12 @@ import io.pomelo.protocol.ManualClock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class GroupClockTest {
+class MedianWallClockTest {
   @ParameterizedTest
   @CsvSource({"0, 0", "3600000, 0", "-5700, 0", "0, 3600000", "0, -3600000"})
   void oneWrongClockDoesNotAffectTheTime(long localErrorMs, long peerErrorMs) {
     ManualClock local = new ManualClock();
-    GroupClock clock = new GroupClock(local);
+    MedianWallClock clock = new MedianWallClock(local);
     long requestedAtMs = local.getMonotonicMs();
     local.advanceMs(10);
     long correctMs = local.getWallTimeMs() - localErrorMs;
