@@ -43,7 +43,7 @@ contradictions between pages (C1 to C20). Another model sorted them, by reading.
 | L17 | Blocked keys, or a predecessor's backlog, stop other keys | The bugs of splits. The limit of 8,192 blocked keys bounds a consumer's memory |
 | L18 | Remoting order across a route change | K9. Asynchronous sends are reordered inside the client, and lite-pull consumers take no locks |
 | L19 | gRPC FIFO consumers handle stale copies | K3. An unordered group is the user's choice |
-| L23 | A restarted stock producer gets no checks | [The restarted producer](bug-outside-remoting-restarted-producer-gets-no-checks.md). A Remoting decision is one-way |
+| L23 | A restarted stock producer gets no checks | [The restarted producer](bugs/outside-remoting-restarted-producer-gets-no-checks.md). A Remoting decision is one-way |
 | L26 to L29 | Late timers of stock consumers, and after a consumer's crash | K18 and K20 |
 | L30 | Late timers after crashes at high rates | K21 |
 | L33 | Timers and half messages fill the disk | K23 |

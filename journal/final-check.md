@@ -33,11 +33,11 @@ They had 61 Remoting sends stored twice, one recalled Remoting timer that arrive
 ## Simulator
 
 The 10,000 seeds from 4,100,000 passed. Those from 4,100,500, 4,102,500 and 4,104,500, 500 each, ran with growth.
-A run of 3,000 growth seeds from 4,000,000 was stopped when its heap reached 55 GiB, with an unknown number done. Its one failure is [an open bug](bug-growth-generations-expire-one-by-one.md). Runs of 500 seeds fit in 20 GiB.
+A run of 3,000 growth seeds from 4,000,000 was stopped when its heap reached 55 GiB, with an unknown number done. Its one failure is [an open bug](bugs/growth-generations-expire-one-by-one.md). Runs of 500 seeds fit in 20 GiB.
 
 ## Upgrades, demos and CI
 
 - Rolling upgrades from 0.1.0 and from 0.2.0 had no violation and no failed send, on one group at 4,000 messages/s.
 - `bin/pomelo demo` passed on a fresh clone, and the package's demo outside the checkout.
 - The data fixture of format version 3 was written shortly before 3f1fc800, with the same layout.
-- `.ci/run` passed on bd1076dc. On 3f1fc800, one test [failed by a race in the stock client](bug-remoting-tests-fail-under-load.md), and was corrected. It then passed on a fresh clone of e0f892cc, after which only the journal has changed.
+- `.ci/run` passed on bd1076dc. On 3f1fc800, one test [failed by a race in the stock client](bugs/remoting-tests-fail-under-load.md), and was corrected. It then passed on a fresh clone of e0f892cc, after which only the journal has changed.

@@ -60,7 +60,7 @@ Decoding is now a separate argument of each handler's registration, and only the
 | **Chosen:** a checksum in the client's handle, and dropping unmatched positions when a bucket loads | No I/O. A mistyped handle is refused, and the set of cancelled positions stays within twice the bucket's timers plus 1,000 |
 
 A client that writes its own frames still got `NONE` for an invented past position in a second that has timers. The broker now
-[verifies the handle before it answers](bug-broker-invented-timer-handle-accepted.md).
+[verifies the handle before it answers](bugs/broker-invented-timer-handle-accepted.md).
 
 ## Failure scenarios
 

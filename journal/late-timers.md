@@ -101,4 +101,4 @@ The original release of space seemed to come 2 s into the stall only because dis
 
 The timing and the injected stall point to the disk, at the moment of that deletion. Whether the deletion caused it is unknown: these
 disks discarded 1.2 GiB in a second without a stall. Nothing shows that the paced deletion would have avoided it. Firing needs a commit,
-so timers are late for as long as a majority's disks stall. The nodes [now log that](bug-raft-disk-stall-not-logged.md).
+so timers are late for as long as a majority's disks stall. The nodes [now log that](bugs/raft-disk-stall-not-logged.md).

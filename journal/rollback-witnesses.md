@@ -55,7 +55,7 @@ would deliver from the old offset for half a second, so a connection's first pul
 |---|---|
 | No witness is newer than the snapshot | Every surviving byte equals that of a cluster which was stopped at the snapshot. A witness that is never older would put a second round trip or sync into each commit, so the last 2 s remain. |
 | No witness survives, and the clocks repeat a lost time | The leader's inputs are those of the lost leader. Only a random base differs, and 18 digits are too few for that; see [record-ids.md](record-ids.md). |
-| A RocketMQ consumer without stored offsets pulls at an offset that the restored queue has reached again | Its request equals that of a consumer which has read the new messages. The protocol has no field that the client repeats for the server. A running push consumer is now [asked](bug-remoting-broadcast-skips-after-restore.md). |
+| A RocketMQ consumer without stored offsets pulls at an offset that the restored queue has reached again | Its request equals that of a consumer which has read the new messages. The protocol has no field that the client repeats for the server. A running push consumer is now [asked](bugs/remoting-broadcast-skips-after-restore.md). |
 
 ## Divergence
 

@@ -21,7 +21,7 @@ has the rules. The rejected options were reasoned about, not built.
 
 Times order the events, because the groups share no log. Every doubt resolves toward keeping messages: a subscription with members,
 one of unknown age, and one that was joined after a deletion all survive it, and a start that is not known is the earliest. A
-copied start is [corrected for skew](bug-broker-copied-start-skips-under-skew.md) only toward earlier messages.
+copied start is [corrected for skew](bugs/broker-copied-start-skips-under-skew.md) only toward earlier messages.
 
 A copied start is a time, so it needs the offsets of that time. The visibility timeline alone is too coarse: a span has at least four
 log entries and can have minutes. `LogTimeSearch` reads the timestamps in the entry headers instead, which needed no new state.

@@ -181,7 +181,7 @@ earlier versions. It read them and ran none. The history checker lost no line.
 | `CodecPropertyTest` | Seven more types may decode from a prefix | **Weaker for these**, as their optional last fields require. An accepted prefix must still lose no byte |
 | `FieldParityTest` | A half message in another broker group must have an offset that names this group, instead of -1 | As strict: the documented value is compared exactly, with the group that delivers |
 | `SplitResetScenarioTest`: replay (new in 0.3.0) | Waits for the move that follows the split before it plans the reset | The same assertions, but **narrower**: no case has a split alone. `resetChangesNothingIfACallDoesNotReturn` begins right after a split, but completes no replay |
-| Reproducer: [stale block](bug-storage-stale-block-served-as-another-message.md) | Restores a block's previous zeros if no block held a rolled-back message | The same verdict, and it prefers the original fault. **Weaker guard**: it shows that the first segment is gone, but not that the zeros are in a recycled one. `SegmentFaultTest` checks the erasure |
+| Reproducer: [stale block](bugs/storage-stale-block-served-as-another-message.md) | Restores a block's previous zeros if no block held a rolled-back message | The same verdict, and it prefers the original fault. **Weaker guard**: it shows that the first segment is gone, but not that the zeros are in a recycled one. `SegmentFaultTest` checks the erasure |
 | Reproducer: reset to the latest before an upgrade | Accepts the refusal "needs format version 3" | As strict: its description allowed a refusal, any replay still fails, and the control must succeed |
 | `BackpressureTest` | An interrupted send must succeed and keep the interrupt status, instead of being refused | As strict. The old expectation contradicted [producers.md](../docs/producers.md) |
 | `ConsoleOutageTest` | Expects "at least" before partial sums | Stricter: the same numbers, and two more assertions |
@@ -215,8 +215,8 @@ The history checker in `bench` lost no line.
 | Test | Change | Verdict |
 |---|---|---|
 | `SendAttemptTest`: restart with an earlier clock | An expected failure that required the first attempt to be stored became a test in `RepeatedSendTest` that requires its refusal, and a stored retry | **Weaker**: the remaining refusal counts as correct. An expected failure with the old assertion would restore it |
-| `RepeatedSendTest`: attempts of a half message | The first attempt is unacknowledged. After an acknowledged one, a second test has an abandoned attempt refused, and a waiting client's retry is an expected failure | **Weaker about duplicates**, and stricter about loss. [No rule avoids both](bug-remoting-calls-share-transaction.md) |
-| `SelfAssignmentTest`: pull consumer after a reset (new) | The commit that must be refused is above the group's offset instead of below it. A new test requires that a lower one counts | **Weaker**: an outdated commit may now undo a forward reset. The old expectation made [another consumer skip messages](bug-remoting-pull-consumer-moved-after-finished-reset.md) |
+| `RepeatedSendTest`: attempts of a half message | The first attempt is unacknowledged. After an acknowledged one, a second test has an abandoned attempt refused, and a waiting client's retry is an expected failure | **Weaker about duplicates**, and stricter about loss. [No rule avoids both](bugs/remoting-calls-share-transaction.md) |
+| `SelfAssignmentTest`: pull consumer after a reset (new) | The commit that must be refused is above the group's offset instead of below it. A new test requires that a lower one counts | **Weaker**: an outdated commit may now undo a forward reset. The old expectation made [another consumer skip messages](bugs/remoting-pull-consumer-moved-after-finished-reset.md) |
 | `OffsetSequenceTest`: lite-pull replay (new) | The replay may arrive in two parts with a commit between them, and an outdated report must be ignored | **Weaker about progress**, and stricter about the reset. An expected failure keeps the old steps, for one message |
 | `RestoreTest` | A third consumer, and a sleep of 2 s before the restored nodes start | Stricter about broadcast consumers, but **weaker in timing**: the two earlier consumers needed no sleep. A case with only those and no sleep would restore it |
 | `MigrationTest`: selected queues, delay levels and retries | Moved to `MigrationScenarioTest`, which CI runs. It has two brokers, a raw send-back and a timer of 20 s instead of 12, and no longer expects "Moved 3 pending" | The same exact deliveries, but **weaker guard**: the delay level and the timer may fire on the source and move as backlog. Longer delays and the count would restore it |
@@ -233,7 +233,7 @@ The history checker in `bench` lost no line.
 | `OffsetSequenceTest`: new topic, lock in a rebalance (new) | The raw client reports and answers as a stock one does, and follows one empty response | As strict: the same messages and lock |
 | `RepeatedSendTest`, `RawClient` | Clients answer probes, unless their attempt is abandoned | As strict: the attempt with a short timeout still comes from a silent client |
 | `LimitsTest`: overdraft | A small charge passes after 1 s and a large one after 3 s, instead of both after 2 s | As strict for the new rule: both sides of each boundary are tested, and `AccountTest` bounds the average rate |
-| `SendRefusalTest`: lowered budget | Three nodes restart with smaller options and take three budgets of sends, instead of one node that keeps the large options | Stricter: the old test lowered no option, and sent nothing. See [its runs without the fix](bug-storage-lowered-disk-budget-refuses-sends.md) |
+| `SendRefusalTest`: lowered budget | Three nodes restart with smaller options and take three budgets of sends, instead of one node that keeps the large options | Stricter: the old test lowered no option, and sent nothing. See [its runs without the fix](bugs/storage-lowered-disk-budget-refuses-sends.md) |
 | `DeadTimerSpaceTest` | The topic has an unlimited quota | As strict: its timers still fill the disk |
 | `DeadTimerTest` | A handle with another due second must get `TIMER_NOT_FOUND`, instead of success | Stricter: the old expectation was the bug |
 | `BlockedRebuildTest`: last copy | Checks the installed snapshot after the bodies, instead of before | As strict: the same two assertions, neither of which tests a deadline |
@@ -260,15 +260,15 @@ A model that wrote none of them compared each test on 9027c7ea with its version 
 
 | Test | Change | Verdict |
 |---|---|---|
-| `RestoreScenarioTest`: each witness alone | Moved the controller's leadership to node 0 first, so that the rollback undid no vote for the controller | Reverted with [the fix](bug-rollback-repeats-controller-term.md) |
+| `RestoreScenarioTest`: each witness alone | Moved the controller's leadership to node 0 first, so that the rollback undid no vote for the controller | Reverted with [the fix](bugs/rollback-repeats-controller-term.md) |
 | `OffsetSequenceTest`: broadcast consumer across a split | An expected failure passes with a raw client that now reports as an orderly consumer. The later delivery is asserted too | Stricter for that consumer, but **weaker** for one that is concurrent or has no readable report: it still reads the successor early, and no expected failure shows that |
-| `MigrationScenarioTest`: three tests of retries and invisible messages | Those that are due in an hour or more must be pending on the target, instead of delivered at once, [which was the bug](bug-migration-retry-arrives-early.md) | Stricter about due times, but **weaker about delivery**: body, count and topic are read from the stored timer. No consumer receives a migrated invisible message or the refused retry. A case with a short delay would restore each |
+| `MigrationScenarioTest`: three tests of retries and invisible messages | Those that are due in an hour or more must be pending on the target, instead of delivered at once, [which was the bug](bugs/migration-retry-arrives-early.md) | Stricter about due times, but **weaker about delivery**: body, count and topic are read from the stored timer. No consumer receives a migrated invisible message or the refused retry. A case with a short delay would restore each |
 | `CodecPropertyTest` | `CommitOffsetsResponse`, `ProgressReplacement` and `TransactionList` may decode from a prefix | **Weaker for these**, as their optional last fields require |
 | `FileRepairTest`: both copies lost on every replica | Requires a pending confirmation of the metadata, and proposes it | As strict about loss, but **weaker about availability**: the group no longer has to serve without a controller |
 | `SubscriptionRegistryTest` | Confirms the metadata after a new id epoch | The same assertions, but **narrower** for the same reason |
-| `LeaseTest`: new leader waits a full lease | The owner sends heartbeats until the election | **Narrower**: a silent owner [no longer gets a full lease](bug-broker-election-restarts-silent-lease.md). A new test checks its remaining lease to the millisecond |
+| `LeaseTest`: new leader waits a full lease | The owner sends heartbeats until the election | **Narrower**: a silent owner [no longer gets a full lease](bugs/broker-election-restarts-silent-lease.md). A new test checks its remaining lease to the millisecond |
 | `LeaseTest`: truncated removal | Nothing is applied before the truncation, and the standby is silent too | **Narrower**: the member need not survive if its suspension was committed and only its removal truncated |
-| gRPC `RepeatedSendTest`: attempts through different nodes | Both attempts have one client id, instead of two | **Narrower**, and correct: merging two clients' sends [was a bug](bug-grpc-distinct-sends-deduplicated.md), which a new test forbids |
+| gRPC `RepeatedSendTest`: attempts through different nodes | Both attempts have one client id, instead of two | **Narrower**, and correct: merging two clients' sends [was a bug](bugs/grpc-distinct-sends-deduplicated.md), which a new test forbids |
 | `MajorityLossTest` | Waits until the route names the leader | The same assertions, but **narrower**: no route names a killed follower |
 | `MigrationScenarioTest`: selected queues | The retry has delay level 3 instead of an hour | The same deliveries, but **narrower**: the retry may move as backlog. The new `movesEachKindOfPendingDelay` restores "Moved 3 pending" |
 | `OffsetSequenceTest`: offset of a deleted topic (two tests) | The stale pull must return all five new messages instead of `PULL_OFFSET_MOVED`, and the group's offset is the new base instead of 0 | As strict: nothing is skipped, and the stale commit has no effect |
@@ -293,9 +293,9 @@ A model that wrote none of them read them, and ran the first four rows. Each res
 | Test | Change | Verdict |
 |---|---|---|
 | `HandlerPoolTest`: slow calls that overlap | Waits for one call before virtual time runs to the revocation | As strict, and the old test was wrong. With workers that start 500 ms late, it finds the same watermark of 0, and the new one passes. Both pass with calls that return 3 s late |
-| `UnreachableLeaderTest` | Starts all adapters before its clients with a timeout of 1 s | As strict about the failover, because a stock consumer's heartbeats reach every node before the partition anyway. **Narrower** before it: the change hid [a slow first query](bug-remoting-first-route-query-times-out.md), for which the node was at fault. The old steps still failed with that fix, so the change stays. `AdapterPreloadTest` covers the fix |
-| Reproducer: [stale block](bug-storage-stale-block-served-as-another-message.md) | Replaced by `LostWriteTest` | The old one was wrong: it required old records in a recycled segment. Without the erasure, the new one reads "declined" for "accepted", and it checks every replica. It did not check that the segment was recycled, which is **restored**. **Narrower**: simulated nodes, plain messages, and not the optional case of a leader's block |
-| Reproducer: [snapshot that fills the disk](bug-storage-snapshot-fills-disk-and-never-ends.md) | The timers' topic has `--backlog-quota 1GiB` | As strict: 0.2.0 still stays a learner with 0 MiB free, and bacf884c installs a snapshot of 220 MiB within the same 50 s. Both runs needed a send timeout of 240 s instead of 40 s to load their data |
+| `UnreachableLeaderTest` | Starts all adapters before its clients with a timeout of 1 s | As strict about the failover, because a stock consumer's heartbeats reach every node before the partition anyway. **Narrower** before it: the change hid [a slow first query](bugs/remoting-first-route-query-times-out.md), for which the node was at fault. The old steps still failed with that fix, so the change stays. `AdapterPreloadTest` covers the fix |
+| Reproducer: [stale block](bugs/storage-stale-block-served-as-another-message.md) | Replaced by `LostWriteTest` | The old one was wrong: it required old records in a recycled segment. Without the erasure, the new one reads "declined" for "accepted", and it checks every replica. It did not check that the segment was recycled, which is **restored**. **Narrower**: simulated nodes, plain messages, and not the optional case of a leader's block |
+| Reproducer: [snapshot that fills the disk](bugs/storage-snapshot-fills-disk-and-never-ends.md) | The timers' topic has `--backlog-quota 1GiB` | As strict: 0.2.0 still stays a learner with 0 MiB free, and bacf884c installs a snapshot of 220 MiB within the same 50 s. Both runs needed a send timeout of 240 s instead of 40 s to load their data |
 
 The changes to existing tests in `OffsetSequenceTest` and `RestoreScenarioTest` are mechanical. `EarlyExpiryTest`, `RestoreTest`, `StoredOffsetTest` and `SegmentSplitTest` only gained tests.
 
@@ -315,7 +315,7 @@ An independent model read them, and ran nothing.
 | `replayOfAPredecessorWaitsUntilItsSuccessorIsUnlocked` resets all queues | As strict: this form fails without the fix too |
 | All others | Mechanical or stricter |
 
-`MajorityLossTest` expected the definite refusal, code 14, for a message with an assigned `UNIQ_KEY`. That [can be a retry](bug-history-refused-send-delivered.md), and now gets code 1.
+`MajorityLossTest` expected the definite refusal, code 14, for a message with an assigned `UNIQ_KEY`. That [can be a retry](bugs/history-refused-send-delivered.md), and now gets code 1.
 The test requires 14 for a message without a key, and 1 for the assigned one. An independent model read the change, and found it as strict.
 
 ## Reading of all changes from 5a480dc3 to 45b502ec
@@ -341,17 +341,17 @@ Two weaker tests are restored:
 ### Runs without the fixes
 
 The bugs' files have the results. Three tests still passed with their fix reverted, and each has a new test beside it that fails:
-those of [the certificate metric](bug-security-certificate-metric-ignores-authority.md), [the send window](bug-remoting-send-window-spreads-outage.md)
-and [a lowered disk budget](bug-storage-lowered-disk-budget-refuses-sends.md). One run also found [a new bug](bug-client-reset-names-removed-queue.md).
+those of [the certificate metric](bugs/security-certificate-metric-ignores-authority.md), [the send window](bugs/remoting-send-window-spreads-outage.md)
+and [a lowered disk budget](bugs/storage-lowered-disk-budget-refuses-sends.md). One run also found [a new bug](bugs/client-reset-names-removed-queue.md).
 
 26 tests of `OffsetSequenceTest` that were added together with fixes ran in their first form on the parent of their commit. Of these, 23 failed at a
 check of the behavior, `searchByTimeIncludesWhatALaterDecisionReleases` only in its case of a rollback. Later forms were not run this way.
 
 | Test | Result without its commit's fixes |
 |---|---|
-| `searchByTimeIncludesAnOverdueTimer` | Passes, [as known](bug-remoting-search-by-time-skips-later-messages.md) |
+| `searchByTimeIncludesAnOverdueTimer` | Passes, [as known](bugs/remoting-search-by-time-skips-later-messages.md) |
 | `pullConsumerOfANewGroupCommitsAnOffsetThatItHasChosen` | Passes. No bug's file cites it as its test |
-| `resetOfAPredecessorRewindsItsSuccessorInAnotherBrokerGroup` | Inconclusive: it failed earlier, by [another bug](bug-remoting-reset-names-removed-queue.md) |
+| `resetOfAPredecessorRewindsItsSuccessorInAnotherBrokerGroup` | Inconclusive: it failed earlier, by [another bug](bugs/remoting-reset-names-removed-queue.md) |
 
 ## Second reading of the changes from 45b502ec to 0dc24288
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Target(ElementType.METHOD)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-  /** The NAME in {@code journal/bug-NAME.md}. */
+  /** The NAME in {@code journal/bugs/NAME.md}. */
   String bug();
 
   /** A regular expression that must be found in the failure's class name and message. */

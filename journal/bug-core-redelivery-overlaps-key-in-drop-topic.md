@@ -1,16 +1,0 @@
-# A redelivered copy runs beside another call of its key (partly fixed)
-
-- **Found by:** an independent model that tried to break the retention fixes.
-- **Symptom:** One ordered consumer ran a redelivered dead letter while a call of the same key was running.
-- **Cause:** A copy arrives through the retry topic, and a consumer serialized keys within one topic. A fix had made every redelivery in a `drop` topic a copy.
-- **Fix:** Those topics [redeliver the original again](bug-history-redelivered-letter-dropped-by-quota.md). A copy is still needed if the original has
-  expired or a filter skips it. A consumer that orders by key therefore serializes a copy with the calls of its original's topic and key.
-- **Test:** `DropPolicyScenarioTest#redeliveryOverlapsNoCallOfItsKey` and `#redeliveredCopyOverlapsNoCallOfItsKey`, both seen failing before, and
-  `#laterMessageWaitsForTheCallOfARedeliveredCopy`.
-- **Elsewhere:** After waiting 30 s for a hung call in a successor, the command sent a copy instead of failing, because both refusals have one error code
-  (`SplitResetScenarioTest#redeliveryChangesNothingIfACallDoesNotReturn`, seen failing before).
-- **Cost:** Once its group has a retry topic, an ordered consumer looks up one more queue for each task.
-- **Remaining:** Two members that own one of the queues each, and `orderedByQueue()`. `#redeliveredCopyOverlapsNoCallOfAnotherMember` is expected to fail.
-- **Failed attempt:** A member handled only the copies whose key's queue it owned, and [passed the retry queue on](../experiments/key-exclusion/README.md)
-  for the others. That test and 30 simulator seeds with growth passed. But a queue cannot move during a call, so one call of 20 s delayed the copies of
-  two of three other keys until its end. A hung call must block only its own key.

@@ -1,8 +1,0 @@
-# A gRPC FIFO consumer handles one key at one message a round trip (open)
-
-- **Found by:** A model that wrote the [independent check](independent-check.md). A consumer handled 10 to 30 messages a second of a key that had about 100, and its topic reached the backlog quota.
-- **Cause:** A response has at most one message of a key, and the node offers the next only after its acknowledgement.
-- **Status:** Open; no change was tried. The stock Java client's `ConsumeTask.call` does not check whether a message's invisibility has ended, so each further message of a key
-  in a response can become a [stale copy](bug-grpc-stale-fifo-copies.md). Outside its FIFO mode, which [blocks other keys](bug-grpc-hung-fifo-listener-blocks-other-keys.md), it would also run them concurrently.
-- **Workaround:** Use the native client.
-- **Test:** `DeliveryAttemptTest#backlogOfOneFifoKeyTakesFewerRoundTripsThanMessages` counts round trips, and is expected to fail.
