@@ -13,10 +13,13 @@ public final class FormatVersion {
   /** Release 0.2.0. */
   public static final int V2 = 2;
 
+  /** Release 0.3.0. */
   public static final int V3 = 3;
 
+  public static final int V4 = 4;
+
   /** The highest version that this build supports. */
-  public static final int CURRENT = V3;
+  public static final int CURRENT = V4;
 
   private FormatVersion() {}
 

@@ -4,8 +4,8 @@ import io.pomelo.protocol.FormatVersion;
 
 /**
  * The id of every broker command. Ids are stored in the log, so none may change or be reused. Ids
- * from 96 need {@link FormatVersion#V2}, and ids from 210 {@link FormatVersion#V3}; 255 belongs to
- * the replica.
+ * from 96 need {@link FormatVersion#V2}, and ids from 210 {@link FormatVersion#V3}, except that 96
+ * to 127 and 180 to 207 need {@link FormatVersion#V4}; 255 belongs to the replica.
  */
 public final class CommandType {
   public static final int UPDATE_METADATA = 0;
@@ -100,6 +100,9 @@ public final class CommandType {
 
   /** Returns the lowest format version whose replicas can apply {@code commandType}. */
   public static int getRequiredVersion(int commandType) {
+    if ((commandType >= 96 && commandType <= 127) || (commandType >= 180 && commandType <= 207)) {
+      return FormatVersion.V4;
+    }
     if (commandType >= FIRST_V3_TYPE) {
       return FormatVersion.V3;
     }
