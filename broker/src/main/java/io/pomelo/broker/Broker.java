@@ -269,6 +269,7 @@ public final class Broker implements StateMachine, RequestHandler {
 
   @Override
   public void onConnectionClosed(ClientConnection connection) {
+    dispatcher.onConnectionClosed(connection);
     components.forEach(component -> component.onConnectionClosed(connection));
   }
 
@@ -286,6 +287,7 @@ public final class Broker implements StateMachine, RequestHandler {
   public void poll() {
     diskUsage.sampleCapacity();
     timerBodies.setFileEnabled(!isShortOfSpace());
+    dispatcher.resumeDeferredRequests();
     components.forEach(BrokerComponent::poll);
   }
 

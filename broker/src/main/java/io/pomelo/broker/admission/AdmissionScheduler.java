@@ -96,7 +96,7 @@ public final class AdmissionScheduler<F extends Flow> {
    * {@code timeoutNanos} have passed since {@code nowNanos}.
    */
   public void submitBatch(F flow, Request request, ByteBuf body, long nowNanos, long timeoutNanos) {
-    if (queue.isEmpty() && hasLogMemory() && hasWindowCapacity(computeCost(body))) {
+    if (queue.isEmpty() && canPropose() && hasWindowCapacity(computeCost(body))) {
       WaitingBatch batch =
           new WaitingBatch(request, body, computeCost(body), nowNanos, timeoutNanos);
       queue.recordUncontendedCost(flow, admitBatch(flow, batch, nowNanos));
@@ -166,7 +166,7 @@ public final class AdmissionScheduler<F extends Flow> {
   }
 
   private void admitWaitingBatches() {
-    while (!queue.isEmpty() && hasLogMemory()) {
+    while (!queue.isEmpty() && canPropose()) {
       @SuppressWarnings("unchecked") // Only submitBatch adds flows.
       F flow = (F) queue.getNextFlow();
       boolean usesReserve = !hasWindowCapacity(queue.getNextCost());
@@ -201,8 +201,10 @@ public final class AdmissionScheduler<F extends Flow> {
     return cost;
   }
 
-  private boolean hasLogMemory() {
-    return context.log().getUnappliedBytes() <= context.options().getMaxUnappliedBytes();
+  /** A batch mixes shards, and its successors cannot pass it, so all wait for a frozen shard. */
+  private boolean canPropose() {
+    return !context.dispatcher().getFreeze().isActive()
+        && context.log().getUnappliedBytes() <= context.options().getMaxUnappliedBytes();
   }
 
   private boolean hasWindowCapacity(long cost) {

@@ -3,12 +3,15 @@ package io.pomelo.broker.core;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -29,6 +32,9 @@ public final class Dispatcher {
   private final Map<FrameType, BiConsumer<Request, ByteBuf>> requestHandlers =
       new EnumMap<>(FrameType.class);
   private final Int2ObjectHashMap<CommandHandler> commandHandlers = new Int2ObjectHashMap<>();
+  private final ShardFreeze freeze = new ShardFreeze();
+  private final Set<FrameType> deferredTypes = EnumSet.noneOf(FrameType.class);
+  private final DeferredRequests deferredRequests = new DeferredRequests();
   private long commandPosition;
   private long commandTimestampMs;
 
@@ -69,7 +75,39 @@ public final class Dispatcher {
     }
   }
 
+  public ShardFreeze getFreeze() {
+    return freeze;
+  }
+
+  /** Makes the leader delay requests of {@code type}, in order, while a shard is frozen. */
+  public void deferWhileFrozen(FrameType type) {
+    deferredTypes.add(type);
+  }
+
+  /** Handles the deferred requests once the freeze, or this replica's leadership, has ended. */
+  public void resumeDeferredRequests() {
+    while (!deferredRequests.isEmpty() && !isDeferring()) {
+      deferredRequests.resumeRequest(this::runRequestHandler);
+    }
+  }
+
+  public void onConnectionClosed(ClientConnection connection) {
+    deferredRequests.removeRequests(connection);
+  }
+
   public void handleRequest(Request request, ByteBuf body) {
+    if ((isDeferring() || !deferredRequests.isEmpty()) && deferredTypes.contains(request.type())) {
+      deferredRequests.addRequest(request, body);
+    } else {
+      runRequestHandler(request, body);
+    }
+  }
+
+  private boolean isDeferring() {
+    return freeze.isActive() && log.isLeader();
+  }
+
+  private void runRequestHandler(Request request, ByteBuf body) {
     BiConsumer<Request, ByteBuf> handler = requestHandlers.get(request.type());
     if (handler == null) {
       throw new PomeloException(

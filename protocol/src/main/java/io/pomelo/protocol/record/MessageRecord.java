@@ -39,6 +39,7 @@ public final class MessageRecord {
       HEADER_SIZE
           + Limits.MAX_KEY_BYTES
           + Limits.MAX_TAG_BYTES
+          + RecordOrigin.PROPERTY_SIZE
           + Limits.MAX_COPY_PROPERTIES_BYTES
           + Limits.MAX_BODY_BYTES;
 
@@ -47,6 +48,9 @@ public final class MessageRecord {
 
   /** The next record belongs to the same transaction. */
   public static final int FLAG_TRANSACTION_CONTINUES = 2;
+
+  /** A broker has imported the record, and its first property is a {@link RecordOrigin}. */
+  public static final int FLAG_IMPORTED = 4;
 
   /** The due time of a message that is not delayed. */
   public static final long NOT_DELAYED = 0;
@@ -176,7 +180,7 @@ public final class MessageRecord {
     long deliverAtMs = getDeliverAtMs(buffer, index);
     return size <= MAX_SIZE
         && size >= propertiesLength + HEADER_SIZE + keyLength + tagLength
-        && areFlagsValid(getFlags(buffer, index))
+        && areFlagsValid(getFlags(buffer, index) & ~FLAG_IMPORTED)
         && (keyLength == 0) == (getKeyHash(buffer, index) == KeyHash.NO_KEY)
         && (tagLength > 0 || getTagHash(buffer, index) == 0)
         && deliverAtMs >= 0
@@ -253,8 +257,20 @@ public final class MessageRecord {
     }
   }
 
+  /** Returns the application's properties, without the origin of an imported record. */
   static ByteBuf sliceProperties(ByteBuf buffer, int index) {
-    return buffer.slice(getPropertiesIndex(buffer, index), getPropertiesLength(buffer, index));
+    int originSize = hasFlag(buffer, index, FLAG_IMPORTED) ? RecordOrigin.PROPERTY_SIZE : 0;
+    return buffer.slice(
+        getPropertiesIndex(buffer, index) + originSize,
+        getPropertiesLength(buffer, index) - originSize);
+  }
+
+  /** Updates the header of a record whose properties have grown by {@code addedBytes}. */
+  static void markImported(ByteBuf buffer, int index, int addedBytes) {
+    buffer.setInt(index, getSize(buffer, index) + addedBytes);
+    buffer.setByte(index + FLAGS_OFFSET, getFlags(buffer, index) | FLAG_IMPORTED);
+    buffer.setInt(
+        index + PROPERTIES_LENGTH_OFFSET, getPropertiesLength(buffer, index) + addedBytes);
   }
 
   public static int getKeyLength(ByteBuf buffer, int index) {
@@ -273,7 +289,7 @@ public final class MessageRecord {
     return index + HEADER_SIZE + getKeyLength(buffer, index);
   }
 
-  private static int getPropertiesIndex(ByteBuf buffer, int index) {
+  static int getPropertiesIndex(ByteBuf buffer, int index) {
     return getTagIndex(buffer, index) + getTagLength(buffer, index);
   }
 }
