@@ -9,6 +9,7 @@ import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.BrokerEnvironment;
 import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.core.GroupRequests;
 import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.growth.GrowthService;
@@ -58,6 +59,7 @@ public final class Broker implements StateMachine, RequestHandler {
   private final Proposer proposer;
   private final Dispatcher dispatcher;
   private final RecordIds recordIds;
+  private final GroupRequests peers;
   private final MemoryAccounting memory;
   private final MemoryBudgets budgets;
   private final RecordReader liveRecordReader;
@@ -89,6 +91,8 @@ public final class Broker implements StateMachine, RequestHandler {
     memory = new MemoryAccounting(environment.groupId());
     proposer = new Proposer(log);
     dispatcher = new Dispatcher(log, proposer);
+    peers =
+        new GroupRequests(environment.clock(), groupId -> getMetadata().listGroupNodes(groupId));
     compacted =
         new CompactedStore(
             directory,
@@ -122,7 +126,8 @@ public final class Broker implements StateMachine, RequestHandler {
             memory,
             proposer,
             recordIds,
-            dispatcher);
+            dispatcher,
+            peers);
     budgets = new MemoryBudgets(context, checkpoint);
     queues = new QueueTable(context, checkpoint, environment.initialMetadata(), relocations);
     timers = new TimerService(context, checkpoint, queues, timerBodies, this::findRollback);
@@ -147,6 +152,7 @@ public final class Broker implements StateMachine, RequestHandler {
         List.of(
             // First, so that its command precedes all others of a term.
             recordIds,
+            peers,
             ageCorrection,
             budgets,
             queues,
@@ -218,6 +224,10 @@ public final class Broker implements StateMachine, RequestHandler {
 
   public MemoryAccounting getMemory() {
     return memory;
+  }
+
+  public GroupRequests getPeers() {
+    return peers;
   }
 
   public MemoryBudgets getBudgets() {

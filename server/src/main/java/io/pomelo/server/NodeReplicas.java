@@ -153,6 +153,7 @@ public final class NodeReplicas {
       guard.excludeGroup();
     }
     synchronizer.poll();
+    getBroker().getPeers().setSender(requestSender);
     getBroker().getConsumers().getHandover().requestSubscribers(requestSender);
     getBroker().getConsumers().getSynchronizer().poll(requestSender);
     getBroker().getConsumers().getHoldMonitor().poll(requestSender);

@@ -34,7 +34,8 @@ public record BrokerContext(
     MemoryAccounting memory,
     Proposer proposer,
     RecordIds recordIds,
-    Dispatcher dispatcher) {
+    Dispatcher dispatcher,
+    GroupRequests peers) {
   /** Asks for another poll at once, when bounded work is left unfinished. */
   public void requestPoll() {
     executors.replica().execute(() -> {});
