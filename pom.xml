@@ -14,6 +14,7 @@
     <module>broker</module>
     <module>controller</module>
     <module>client</module>
+    <module>connector</module>
     <module>rocketmq</module>
     <module>grpc</module>
     <module>server</module>
@@ -96,6 +97,11 @@
       <dependency>
         <groupId>io.pomelo</groupId>
         <artifactId>pomelo-client-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.pomelo</groupId>
+        <artifactId>pomelo-connector</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

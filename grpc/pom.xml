@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-rocketmq</artifactId>
+      <artifactId>pomelo-connector</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.rocketmq</groupId>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-client-core</artifactId>
+      <artifactId>pomelo-connector</artifactId>
     </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>

@@ -7,13 +7,14 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.client.runtime.ManualRuntime;
 import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.connector.ConnectorOptions;
+import io.pomelo.connector.producer.PauseDetector;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.rocketmq.RocketMqAdapter;
-import io.pomelo.rocketmq.producer.PauseDetector;
 import io.pomelo.rocketmq.remoting.HeaderFormat;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.ResponseCode;
@@ -41,7 +42,7 @@ final class FuzzedAdapter implements RequestHandler, AutoCloseable {
     adapter =
         new RocketMqAdapter(
             runtime,
-            new RocketMqAdapter.Options(
+            new ConnectorOptions(
                 0,
                 BrokerFixture.GROUP_ID,
                 ServerAddress.parse(CLIENT_ADDRESS),

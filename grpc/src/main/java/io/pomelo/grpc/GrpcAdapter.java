@@ -3,6 +3,9 @@ package io.pomelo.grpc;
 import io.netty.channel.Channel;
 import io.pomelo.client.producer.BatchingProducer;
 import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.connector.ConnectorOptions;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.producer.PauseDetector;
 import io.pomelo.grpc.consumer.ReceiptService;
 import io.pomelo.grpc.consumer.TopicConsumers;
 import io.pomelo.grpc.producer.GrpcSendService;
@@ -16,9 +19,6 @@ import io.pomelo.grpc.transport.GrpcConnections;
 import io.pomelo.grpc.transport.GrpcServer;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.security.ConnectionLogin;
-import io.pomelo.rocketmq.RocketMqAdapter;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.producer.PauseDetector;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ public final class GrpcAdapter implements AutoCloseable {
    * Any thread may create and close it. The other methods belong to the event loop of {@code
    * runtime}.
    */
-  public GrpcAdapter(ClientRuntime runtime, RocketMqAdapter.Options options, PauseDetector pauses) {
+  public GrpcAdapter(ClientRuntime runtime, ConnectorOptions options, PauseDetector pauses) {
     GrpcConnections connections = new GrpcConnections(runtime, pauses, options.bufferBytes());
     gateway = options.createGateway(runtime, () -> !connections.isEmpty());
     BatchingProducer producer =

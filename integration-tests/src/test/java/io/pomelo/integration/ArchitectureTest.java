@@ -40,9 +40,10 @@ class ArchitectureTest {
     "broker, protocol storage raft.machine",
     "controller, protocol storage raft.machine",
     "client, protocol",
-    "rocketmq, protocol client",
-    "grpc, protocol client rocketmq",
-    "server, protocol storage raft broker controller client rocketmq grpc",
+    "connector, protocol client",
+    "rocketmq, protocol client connector",
+    "grpc, protocol client connector",
+    "server, protocol storage raft broker controller client connector rocketmq grpc",
     "bench, protocol client server"
   })
   void moduleDependsOnlyOnLowerModules(String module, String allowedModules) {

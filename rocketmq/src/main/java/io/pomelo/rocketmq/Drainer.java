@@ -1,8 +1,8 @@
 package io.pomelo.rocketmq;
 
 import io.pomelo.client.runtime.PeriodicTask;
-import io.pomelo.rocketmq.cluster.BrokerDirectory;
-import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.connector.cluster.BrokerDirectory;
+import io.pomelo.connector.cluster.Gateway;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;

@@ -2,9 +2,12 @@ package io.pomelo.rocketmq;
 
 import io.netty.channel.Channel;
 import io.pomelo.client.ProducerOptions;
-import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.runtime.ClientRuntime;
-import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.connector.ConnectorOptions;
+import io.pomelo.connector.cluster.BrokerDirectory;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.MessageReader;
+import io.pomelo.connector.producer.PauseDetector;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.node.TimerSendQuery;
 import io.pomelo.protocol.security.ConnectionLogin;
@@ -12,14 +15,9 @@ import io.pomelo.rocketmq.admin.ConnectionAdminService;
 import io.pomelo.rocketmq.admin.GroupAdminService;
 import io.pomelo.rocketmq.admin.MessageAdminService;
 import io.pomelo.rocketmq.admin.TopicAdminService;
-import io.pomelo.rocketmq.cluster.BrokerDirectory;
-import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.HostMonitor;
-import io.pomelo.rocketmq.cluster.MessageReader;
 import io.pomelo.rocketmq.cluster.RouteService;
 import io.pomelo.rocketmq.consumer.ConsumerServices;
-import io.pomelo.rocketmq.message.HostAddress;
-import io.pomelo.rocketmq.producer.PauseDetector;
 import io.pomelo.rocketmq.producer.SendService;
 import io.pomelo.rocketmq.remoting.ConnectionBudgets;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
@@ -27,56 +25,12 @@ import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.session.SessionRegistry;
-import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node's RocketMQ name server and broker. All of it runs on the event loop of its runtime. */
 public final class RocketMqAdapter {
-  /**
-   * Below the clients' default of 3 s, so that they learn whether a failed request took effect.
-   * After a timeout of their own they would also reconnect, and their next send could overtake the
-   * previous one.
-   */
-  private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(2500);
-
-  /** Connections are paused long before this many buffers' worth of sends would be refused. */
-  private static final int PRODUCER_BUFFER_FACTOR = 8;
-
-  /**
-   * The node that an adapter belongs to.
-   *
-   * @param clientAddress the node's native port
-   * @param rocketMqAddress the resolved address at which clients reach the adapter
-   * @param bufferBytes the size of each of six buffers: sessions, partial frames, requests, decoded
-   *     sends, responses and recent messages
-   */
-  public record Options(
-      int nodeId,
-      int groupId,
-      ServerAddress clientAddress,
-      InetSocketAddress rocketMqAddress,
-      long bufferBytes) {
-    public Gateway createGateway(ClientRuntime runtime, BooleanSupplier hasClients) {
-      return new Gateway(
-          new ClusterClient(runtime, List.of(clientAddress), REQUEST_TIMEOUT),
-          nodeId,
-          groupId,
-          HostAddress.of(rocketMqAddress),
-          hasClients);
-    }
-
-    public ProducerOptions createProducerOptions() {
-      return ProducerOptions.DEFAULT
-          .withSendTimeout(REQUEST_TIMEOUT)
-          .withBlockWhenFull(false)
-          .withBufferBytes(PRODUCER_BUFFER_FACTOR * bufferBytes);
-    }
-  }
-
   private final RequestDispatcher dispatcher = new RequestDispatcher();
   private final ConnectionBudgets budgets;
   private final Gateway gateway;
@@ -87,7 +41,7 @@ public final class RocketMqAdapter {
   private final HostMonitor hosts;
   private int connectionCount;
 
-  public RocketMqAdapter(ClientRuntime runtime, Options options, PauseDetector pauses) {
+  public RocketMqAdapter(ClientRuntime runtime, ConnectorOptions options, PauseDetector pauses) {
     budgets = new ConnectionBudgets(options.bufferBytes());
     gateway = options.createGateway(runtime, () -> connectionCount > 0);
     BrokerDirectory brokers = new BrokerDirectory(gateway);
@@ -117,7 +71,8 @@ public final class RocketMqAdapter {
    * first request's timeout. {@code runtime} is closed first, so the discarded adapter opens no
    * connection and runs no task.
    */
-  public static void preloadClasses(ClientRuntime runtime, Options options, PauseDetector pauses) {
+  public static void preloadClasses(
+      ClientRuntime runtime, ConnectorOptions options, PauseDetector pauses) {
     runtime.close();
     var _ = new RocketMqAdapter(runtime, options, pauses);
     RouteService.preloadSerializers();
@@ -167,7 +122,8 @@ public final class RocketMqAdapter {
               sends.refuseFurtherSends();
               CompletableFuture<?> commits = consumers.flushAllCommits();
               return drainer.waitUntil(
-                  REQUEST_TIMEOUT, () -> commits.isDone() && budgets.requests().isEmpty());
+                  ConnectorOptions.REQUEST_TIMEOUT,
+                  () -> commits.isDone() && budgets.requests().isEmpty());
             });
   }
 }

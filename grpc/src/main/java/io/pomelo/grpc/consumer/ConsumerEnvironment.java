@@ -1,7 +1,7 @@
 package io.pomelo.grpc.consumer;
 
 import io.pomelo.client.consumer.ConsumerFactory;
-import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.connector.cluster.Gateway;
 
 /** What all {@link TopicConsumer}s of a node share. */
 record ConsumerEnvironment(

@@ -1,11 +1,11 @@
 package io.pomelo.grpc.consumer;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.grpc.consumer.PeerRequest.BorrowOffers;
 import io.pomelo.grpc.consumer.PeerRequest.EndLoan;
 import io.pomelo.grpc.consumer.PeerRequest.Loan;
 import io.pomelo.grpc.consumer.PeerRequest.RenewLoans;
-import io.pomelo.rocketmq.cluster.Gateway;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -1,9 +1,9 @@
 package io.pomelo.grpc.consumer;
 
+import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.grpc.consumer.PeerRequest.EndLoan;
 import io.pomelo.grpc.consumer.PeerRequest.Loan;
 import io.pomelo.grpc.consumer.PeerRequest.Outcome;
-import io.pomelo.rocketmq.cluster.Gateway;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

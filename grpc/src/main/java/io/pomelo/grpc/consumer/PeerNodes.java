@@ -2,11 +2,11 @@ package io.pomelo.grpc.consumer;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.client.cluster.Call;
+import io.pomelo.connector.cluster.ConcurrencyLimit;
+import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.NodeMetadata;
-import io.pomelo.rocketmq.cluster.ConcurrencyLimit;
-import io.pomelo.rocketmq.cluster.Gateway;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,9 @@
 package io.pomelo.grpc.consumer;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.connector.settings.FilterExpression;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
-import io.pomelo.rocketmq.session.FilterExpression;
 import java.util.List;
 
 /**

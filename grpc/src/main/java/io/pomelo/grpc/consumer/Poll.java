@@ -2,10 +2,10 @@ package io.pomelo.grpc.consumer;
 
 import apache.rocketmq.v2.Code;
 import apache.rocketmq.v2.ReceiveMessageResponse;
+import io.pomelo.connector.settings.FilterExpression;
 import io.pomelo.grpc.transport.GrpcCall;
 import io.pomelo.grpc.transport.GrpcClient;
 import io.pomelo.grpc.transport.Statuses;
-import io.pomelo.rocketmq.session.FilterExpression;
 import java.util.List;
 
 /**

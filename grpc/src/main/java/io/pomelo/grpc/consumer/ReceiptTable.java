@@ -2,9 +2,9 @@ package io.pomelo.grpc.consumer;
 
 import io.pomelo.client.consumer.pool.DeferredCall;
 import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.connector.settings.GroupSettings;
 import io.pomelo.grpc.consumer.PeerRequest.Outcome;
 import io.pomelo.grpc.transport.GrpcClient;
-import io.pomelo.rocketmq.settings.GroupSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

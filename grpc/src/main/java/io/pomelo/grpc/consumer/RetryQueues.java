@@ -2,6 +2,7 @@ package io.pomelo.grpc.consumer;
 
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.ControllerRequests;
+import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.Cursor;
@@ -11,7 +12,6 @@ import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionPageRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.rocketmq.cluster.Gateway;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;

@@ -2,15 +2,15 @@ package io.pomelo.grpc.consumer;
 
 import apache.rocketmq.v2.Code;
 import io.pomelo.client.runtime.ClientFuture;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.settings.FilterExpression;
+import io.pomelo.connector.settings.GroupSettings;
 import io.pomelo.grpc.consumer.PeerRequest.BorrowOffers;
 import io.pomelo.grpc.consumer.PeerRequest.Loan;
 import io.pomelo.grpc.transport.CallException;
 import io.pomelo.grpc.transport.GrpcClient;
 import io.pomelo.grpc.transport.GrpcConnection;
 import io.pomelo.grpc.transport.Statuses;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.session.FilterExpression;
-import io.pomelo.rocketmq.settings.GroupSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -7,9 +7,9 @@ import apache.rocketmq.v2.Language;
 import apache.rocketmq.v2.Metric;
 import apache.rocketmq.v2.RetryPolicy;
 import apache.rocketmq.v2.Settings;
+import io.pomelo.connector.settings.GroupSettings;
 import io.pomelo.grpc.message.ProtobufTimes;
 import io.pomelo.protocol.Limits;
-import io.pomelo.rocketmq.settings.GroupSettings;
 import java.util.Collections;
 import java.util.List;
 

@@ -2,13 +2,13 @@ package io.pomelo.grpc.session;
 
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.grpc.transport.GrpcConnection;
 import io.pomelo.grpc.transport.GrpcConnections;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.ReplicaSummary;
-import io.pomelo.rocketmq.cluster.Gateway;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;

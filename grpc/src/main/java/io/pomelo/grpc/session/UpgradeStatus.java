@@ -1,13 +1,13 @@
 package io.pomelo.grpc.session;
 
 import io.pomelo.client.cluster.Call;
+import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
-import io.pomelo.rocketmq.cluster.Gateway;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

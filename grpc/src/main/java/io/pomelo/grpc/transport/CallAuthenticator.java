@@ -3,11 +3,11 @@ package io.pomelo.grpc.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.grpc.Metadata;
+import io.pomelo.connector.request.RequestSigner;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.protocol.security.Principal;
-import io.pomelo.rocketmq.remoting.RequestSigner;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.Objects;

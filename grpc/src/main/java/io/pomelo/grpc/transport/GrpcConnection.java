@@ -2,13 +2,13 @@ package io.pomelo.grpc.transport;
 
 import io.grpc.Metadata;
 import io.netty.channel.Channel;
+import io.pomelo.connector.message.HostAddress;
+import io.pomelo.connector.producer.PauseDetector;
+import io.pomelo.connector.producer.SendAge;
 import io.pomelo.protocol.ByteBudget;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.protocol.security.Principal;
-import io.pomelo.rocketmq.message.HostAddress;
-import io.pomelo.rocketmq.producer.PauseDetector;
-import io.pomelo.rocketmq.producer.SendAge;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;

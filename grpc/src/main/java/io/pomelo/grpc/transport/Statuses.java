@@ -2,10 +2,10 @@ package io.pomelo.grpc.transport;
 
 import apache.rocketmq.v2.Code;
 import apache.rocketmq.v2.Status;
+import io.pomelo.connector.request.Failures;
+import io.pomelo.connector.request.RefusalException;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
-import io.pomelo.rocketmq.remoting.RemotingException;
-import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,10 +39,10 @@ public final class Statuses {
   }
 
   public static Status convertFailure(Throwable failure) {
-    return switch (RequestDispatcher.unwrapFailure(failure)) {
+    return switch (Failures.unwrapFailure(failure)) {
       case CallException e -> createStatus(e.getCode(), e.getMessage());
       case PomeloException e -> createStatus(selectCode(e), e.getMessage());
-      case RemotingException e -> createStatus(Code.BAD_REQUEST, e.getMessage());
+      case RefusalException e -> createStatus(Code.BAD_REQUEST, e.getMessage());
       case Throwable e -> {
         LOGGER.error("A gRPC call failed unexpectedly", e);
         yield createStatus(Code.INTERNAL_SERVER_ERROR, e.toString());
@@ -52,12 +52,12 @@ public final class Statuses {
 
   /** Returns whether {@code failure} is a timeout of one of the node's requests to the cluster. */
   public static boolean isTimeout(Throwable failure) {
-    return RequestDispatcher.unwrapFailure(failure) instanceof PomeloException e
-        && (e.getErrorCode() == ErrorCode.TIMEOUT || RequestDispatcher.isOutcomeUnknown(e));
+    return Failures.unwrapFailure(failure) instanceof PomeloException e
+        && (e.getErrorCode() == ErrorCode.TIMEOUT || Failures.isOutcomeUnknown(e));
   }
 
   private static Code selectCode(PomeloException failure) {
-    if (RequestDispatcher.isOutcomeUnknown(failure)) {
+    if (Failures.isOutcomeUnknown(failure)) {
       return Code.PROXY_TIMEOUT;
     }
     return switch (failure.getErrorCode()) {

@@ -1,6 +1,6 @@
 package io.pomelo.rocketmq.admin;
 
-import io.pomelo.rocketmq.settings.GroupSettings;
+import io.pomelo.connector.settings.GroupSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -1,8 +1,8 @@
 package io.pomelo.rocketmq.admin;
 
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.LocatedMessage;
-import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocatedMessage;
+import io.pomelo.connector.cluster.MessageReader;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;

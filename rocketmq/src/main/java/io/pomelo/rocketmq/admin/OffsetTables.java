@@ -1,10 +1,10 @@
 package io.pomelo.rocketmq.admin;
 
 import io.pomelo.client.inspection.LeaderRequests;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocalQueue;
+import io.pomelo.connector.cluster.MessageReader;
 import io.pomelo.protocol.consumer.QueueDescription;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.LocalQueue;
-import io.pomelo.rocketmq.cluster.MessageReader;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import java.util.ArrayList;
 import java.util.List;

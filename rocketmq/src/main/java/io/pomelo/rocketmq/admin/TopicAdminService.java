@@ -1,10 +1,11 @@
 package io.pomelo.rocketmq.admin;
 
 import io.pomelo.client.admin.ClusterAdminClient;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.MessageReader;
+import io.pomelo.connector.settings.TopicMessageTypes;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.MessageReader;
 import io.pomelo.rocketmq.cluster.RouteService;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
@@ -12,7 +13,6 @@ import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.remoting.ResponseCode;
-import io.pomelo.rocketmq.settings.TopicMessageTypes;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

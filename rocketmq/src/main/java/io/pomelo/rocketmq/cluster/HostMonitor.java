@@ -2,6 +2,7 @@ package io.pomelo.rocketmq.cluster;
 
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.node.ClientHosts;
 import io.pomelo.rocketmq.remoting.RemotingConnection;

@@ -1,5 +1,8 @@
 package io.pomelo.rocketmq.cluster;
 
+import io.pomelo.connector.cluster.BrokerDirectory;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.RetryTopicWait;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueRange;

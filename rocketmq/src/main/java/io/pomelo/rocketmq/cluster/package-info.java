@@ -1,4 +1,4 @@
-/** Presents broker groups as RocketMQ brokers, and reaches them through the native protocol. */
+/** Serves routes, and reports the hosts of connected clients. */
 @NullMarked
 package io.pomelo.rocketmq.cluster;
 

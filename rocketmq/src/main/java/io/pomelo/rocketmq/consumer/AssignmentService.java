@@ -1,9 +1,9 @@
 package io.pomelo.rocketmq.consumer;
 
+import io.pomelo.connector.cluster.BrokerDirectory;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.rocketmq.cluster.BrokerDirectory;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.MessageQueue;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.session.ClientSession;

@@ -2,10 +2,10 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.consumer.source.HandoverQuery;
 import io.pomelo.client.inspection.LeaderRequests;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.protocol.growth.HandoverState;
 import io.pomelo.protocol.metadata.QueueMetadata;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.consumer.ClientPositions.Position;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.pomelo.rocketmq.consumer;
 
+import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.protocol.consumer.QueueProgress;
-import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.session.ClientSession;
 import java.util.HashMap;
 import java.util.Map;

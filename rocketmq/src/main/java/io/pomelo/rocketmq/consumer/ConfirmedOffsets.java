@@ -1,8 +1,8 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
-import io.pomelo.rocketmq.cluster.Gateway;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.pomelo.rocketmq.consumer;
 
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.MessageQueue;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingResponse;

@@ -1,10 +1,10 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.ResetPlan;
-import io.pomelo.rocketmq.cluster.BrokerDirectory;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.LocalQueue;
-import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.connector.cluster.BrokerDirectory;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocalQueue;
+import io.pomelo.connector.cluster.MessageReader;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.session.SessionRegistry;

@@ -1,9 +1,9 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.connector.cluster.ConcurrencyLimit;
+import io.pomelo.connector.message.EncodedMessage;
 import io.pomelo.protocol.Clock;
-import io.pomelo.rocketmq.cluster.ConcurrencyLimit;
-import io.pomelo.rocketmq.message.EncodedMessage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -2,17 +2,17 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.consumer.source.HandoverQuery;
 import io.pomelo.client.inspection.LeaderRequests;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocalQueue;
+import io.pomelo.connector.cluster.MessageReader;
+import io.pomelo.connector.request.Failures;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.growth.HandoverState;
 import io.pomelo.protocol.metadata.QueueMetadata;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.LocalQueue;
-import io.pomelo.rocketmq.cluster.MessageReader;
 import io.pomelo.rocketmq.consumer.OffsetCommitter.Origin;
-import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SessionRegistry;
@@ -129,7 +129,7 @@ final class FirstOffsets {
                     : checkStartsAtBeginning(predecessor, offsets, visitedQueues))
         .exceptionally(
             failure ->
-                !(RequestDispatcher.unwrapFailure(failure) instanceof PomeloException e
+                !(Failures.unwrapFailure(failure) instanceof PomeloException e
                     && e.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND));
   }
 

@@ -1,6 +1,6 @@
 package io.pomelo.rocketmq.consumer;
 
-import io.pomelo.rocketmq.cluster.LocalQueue;
+import io.pomelo.connector.cluster.LocalQueue;
 
 /** One queue as one consumer group reads it. */
 record GroupQueue(String group, int queueId) {

@@ -1,9 +1,9 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.consumer.source.HandoverQuery;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.protocol.growth.HandoverState;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.consumer.ClientPositions.Position;
 import java.util.HashSet;
 import java.util.List;

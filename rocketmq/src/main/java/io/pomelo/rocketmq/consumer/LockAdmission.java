@@ -1,10 +1,10 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.inspection.LeaderRequests;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocalQueue;
+import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.LocalQueue;
-import io.pomelo.rocketmq.cluster.MessageQueue;
 import io.pomelo.rocketmq.session.ClientSession;
 import java.util.HashSet;
 import java.util.List;

@@ -4,6 +4,12 @@ import io.pomelo.client.ResetPlan;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.client.inspection.SubscriptionReset;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocalQueue;
+import io.pomelo.connector.cluster.MessageReader;
+import io.pomelo.connector.cluster.OffsetBases;
+import io.pomelo.connector.message.StoreLocation;
+import io.pomelo.connector.request.Failures;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
@@ -12,14 +18,9 @@ import io.pomelo.protocol.consumer.CommitOffsetsResponse;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.LocalQueue;
-import io.pomelo.rocketmq.cluster.MessageReader;
-import io.pomelo.rocketmq.cluster.OffsetBases;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Queried;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Unstarted;
 import io.pomelo.rocketmq.consumer.OffsetCommitter.Origin;
-import io.pomelo.rocketmq.message.StoreLocation;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
@@ -111,7 +112,8 @@ final class OffsetService {
         request ->
             gateway
                 .applyToQueue(
-                    request,
+                    request.getTopic(),
+                    request.getLong("queueId"),
                     (queue, _) -> reader.findFirstSince(queue, 0),
                     Optional.<StoreLocation>empty())
                 .thenApply(
@@ -253,7 +255,8 @@ final class OffsetService {
     ClientSession session = sessions.getSession(request);
     return gateway
         .applyToQueue(
-            request,
+            request.getTopic(),
+            request.getLong("queueId"),
             (queue, base) -> readStartOffset(request, session, queue, base),
             createResponse(0))
         .whenComplete(
@@ -262,7 +265,7 @@ final class OffsetService {
               // backlog.
               if (failure != null
                   && request.getHeader().version() < RemotingHeader.VERSION_5_5_1
-                  && !(RequestDispatcher.unwrapFailure(failure) instanceof PomeloException e
+                  && !(Failures.unwrapFailure(failure) instanceof PomeloException e
                       && e.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND)) {
                 request.getConnection().close();
               }
@@ -353,7 +356,8 @@ final class OffsetService {
           ResponseCode.INVALID_PARAMETER, "commitOffset " + offset + " is negative");
     }
     return gateway.applyToQueue(
-        request,
+        request.getTopic(),
+        request.getLong("queueId"),
         (queue, base) -> {
           Origin origin = new Origin(session, group, queue, request.getHeader().opaque());
           long queueOffset = OffsetBases.subtractBase(offset, base);
@@ -403,7 +407,8 @@ final class OffsetService {
     record Result(long base, long offset) {}
     return gateway
         .applyToQueue(
-            request,
+            request.getTopic(),
+            request.getLong("queueId"),
             (queue, base) -> query.apply(queue).thenApply(offset -> new Result(base, offset)),
             new Result(0, 0))
         .thenApply(
@@ -466,7 +471,8 @@ final class OffsetService {
     ClientSession session = sessions.getSession(request);
     return gateway
         .applyToQueue(
-            request,
+            request.getTopic(),
+            request.getLong("queueId"),
             (queue, base) -> {
               tracker.recordRangeQuery(session, queue);
               return gateway

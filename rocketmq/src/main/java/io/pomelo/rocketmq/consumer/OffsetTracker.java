@@ -1,10 +1,10 @@
 package io.pomelo.rocketmq.consumer;
 
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocalQueue;
+import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.QueueProgress;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.LocalQueue;
-import io.pomelo.rocketmq.cluster.MessageQueue;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Queried;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Replaying;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Reset;

@@ -1,9 +1,9 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.connector.cluster.LocalQueue;
+import io.pomelo.connector.message.EncodedMessage;
 import io.pomelo.protocol.consumer.QueueProgress;
-import io.pomelo.rocketmq.cluster.LocalQueue;
-import io.pomelo.rocketmq.message.EncodedMessage;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.ResponseCode;

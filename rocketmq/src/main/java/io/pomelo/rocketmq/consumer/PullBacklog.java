@@ -2,10 +2,10 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.consumer.ApplyTimeline;
 import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.session.ClientSession;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,12 +1,12 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.connector.cluster.BrokerDirectory;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.ReplicaSummary;
-import io.pomelo.rocketmq.cluster.BrokerDirectory;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.LocalQueue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package io.pomelo.rocketmq.consumer;
 
-import io.pomelo.rocketmq.message.EncodedMessage;
+import io.pomelo.connector.message.EncodedMessage;
 import io.pomelo.rocketmq.session.TopicFilter;
 import java.util.List;
 

@@ -1,14 +1,14 @@
 package io.pomelo.rocketmq.consumer;
 
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.message.EncodedMessage;
+import io.pomelo.connector.settings.FilterExpression;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.message.EncodedMessage;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ConsumerData;
-import io.pomelo.rocketmq.session.FilterExpression;
 import io.pomelo.rocketmq.session.SessionRegistry;
 import io.pomelo.rocketmq.session.SubscriptionData;
 import io.pomelo.rocketmq.session.TopicFilter;

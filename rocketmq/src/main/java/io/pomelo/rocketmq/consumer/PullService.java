@@ -1,21 +1,22 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.cluster.RequestException;
+import io.pomelo.connector.cluster.ConcurrencyLimit;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocalQueue;
+import io.pomelo.connector.cluster.LocalTopic;
+import io.pomelo.connector.cluster.LocatedMessage;
+import io.pomelo.connector.cluster.MessageReader;
+import io.pomelo.connector.cluster.MessageReader.FetchedRange;
+import io.pomelo.connector.cluster.OffsetBases;
+import io.pomelo.connector.message.EncodedMessage;
+import io.pomelo.connector.request.Failures;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.rocketmq.cluster.ConcurrencyLimit;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.LocalQueue;
-import io.pomelo.rocketmq.cluster.LocalTopic;
-import io.pomelo.rocketmq.cluster.LocatedMessage;
-import io.pomelo.rocketmq.cluster.MessageReader;
-import io.pomelo.rocketmq.cluster.MessageReader.FetchedRange;
-import io.pomelo.rocketmq.cluster.OffsetBases;
 import io.pomelo.rocketmq.consumer.ClientPositions.Position;
 import io.pomelo.rocketmq.consumer.RestoredOffsets.ResolvedOffset;
-import io.pomelo.rocketmq.message.EncodedMessage;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
@@ -138,7 +139,7 @@ final class PullService {
 
   private CompletableFuture<RemotingResponse> startPull(
       RemotingRequest request, ClientSession session) {
-    LocalQueue queue = gateway.findQueue(request);
+    LocalQueue queue = gateway.getTopic(request.getTopic()).findQueue(request.getLong("queueId"));
     long clientOffset = Math.max(0, request.getLong("queueOffset"));
     Duration wait = computeWait(request, session, queue);
     if (queue == null) {
@@ -178,7 +179,7 @@ final class PullService {
   /** Like {@link #redirectToMaster}, a response without messages keeps the client's offset. */
   private CompletableFuture<RemotingResponse> answerUnresolvedPull(
       RemotingRequest request, ClientSession session, Throwable failure) {
-    return RequestDispatcher.unwrapFailure(failure) instanceof RequestException e
+    return Failures.unwrapFailure(failure) instanceof RequestException e
             && e.isRetryable()
             && Pull.isFromPushConsumer(request, session)
         ? Pull.answerForRemovedQueue(request, gateway.getRuntime(), RETRY_DELAY)
@@ -319,7 +320,7 @@ final class PullService {
                 .whenComplete(
                     (_, failure) -> {
                       if (failure != null) {
-                        handleFailure(pull, RequestDispatcher.unwrapFailure(failure));
+                        handleFailure(pull, Failures.unwrapFailure(failure));
                       }
                     });
       }

@@ -1,8 +1,8 @@
 package io.pomelo.rocketmq.consumer;
 
+import io.pomelo.connector.cluster.LocalQueue;
+import io.pomelo.connector.message.EncodedMessage;
 import io.pomelo.protocol.consumer.QueueDescription;
-import io.pomelo.rocketmq.cluster.LocalQueue;
-import io.pomelo.rocketmq.message.EncodedMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

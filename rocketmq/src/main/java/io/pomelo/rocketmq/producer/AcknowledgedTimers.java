@@ -1,5 +1,7 @@
 package io.pomelo.rocketmq.producer;
 
+import io.pomelo.connector.producer.SendAge;
+import io.pomelo.connector.producer.UniqueKey;
 import io.pomelo.protocol.node.TimerSendQuery;
 import io.pomelo.protocol.node.TimerSendQuery.Attempt;
 import io.pomelo.protocol.node.TimerSendQuery.Kind;
@@ -68,8 +70,7 @@ public final class AcknowledgedTimers {
 
   /** An age omits the time since the attempt's born time, which the asking node bounds. */
   private boolean mayHaveLostReport(Attempt attempt, long nowMs) {
-    long callAgeMs =
-        UniqueKey.estimateCallAgeMs(attempt.ageMs()) + SendScheduler.ATTEMPT_TIMEOUT_MS;
+    long callAgeMs = UniqueKey.estimateCallAgeMs(attempt.ageMs()) + SendAge.ATTEMPT_TIMEOUT_MS;
     return nowMs - callAgeMs <= incompleteThroughMs;
   }
 

@@ -3,12 +3,12 @@ package io.pomelo.rocketmq.producer;
 import io.pomelo.client.SendRefusedException;
 import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.connector.request.Failures;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.protocol.producer.SendAttempt.Timing;
 import io.pomelo.rocketmq.cluster.HostMonitor;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
-import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -96,7 +96,7 @@ final class AttemptVerifier {
       boolean followsProbe,
       Throwable failure) {
     ErrorCode errorCode =
-        RequestDispatcher.unwrapFailure(failure) instanceof SendRefusedException refusal
+        Failures.unwrapFailure(failure) instanceof SendRefusedException refusal
             ? refusal.getErrorCode()
             : ErrorCode.NONE;
     if (errorCode == ErrorCode.PREDECESSOR_REJECTED && isInFuture(successorWindowEndNanos)) {

@@ -4,6 +4,13 @@ import io.pomelo.client.cluster.Call;
 import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.client.runtime.ClientFuture;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.message.MessageProperties;
+import io.pomelo.connector.message.RocketMqMessage;
+import io.pomelo.connector.producer.Fingerprints;
+import io.pomelo.connector.producer.SendAge;
+import io.pomelo.connector.producer.UniqueKey;
+import io.pomelo.connector.request.Failures;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
@@ -13,12 +20,8 @@ import io.pomelo.protocol.node.TimerSendQuery;
 import io.pomelo.protocol.node.TimerSendQuery.Attempt;
 import io.pomelo.protocol.node.TimerSendQuery.Kind;
 import io.pomelo.protocol.node.TimerSendResponse;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.message.MessageProperties;
-import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
-import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,8 +49,7 @@ import java.util.function.Supplier;
  */
 final class RecentTimers {
   /** Below the clients' default timeout. */
-  private static final Duration REPORT_TIMEOUT =
-      Duration.ofMillis(SendScheduler.ATTEMPT_TIMEOUT_MS);
+  private static final Duration REPORT_TIMEOUT = Duration.ofMillis(SendAge.ATTEMPT_TIMEOUT_MS);
 
   private static final Duration REPORT_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -438,7 +440,7 @@ final class RecentTimers {
             CALL_TIMEOUT)
         .exceptionallyCompose(
             failure ->
-                RequestDispatcher.unwrapFailure(failure) instanceof PomeloException e
+                Failures.unwrapFailure(failure) instanceof PomeloException e
                         && e.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST
                     ? CompletableFuture.completedFuture(
                         new TimerSendResponse(query.kind() != Kind.REPORT, Long.MAX_VALUE))

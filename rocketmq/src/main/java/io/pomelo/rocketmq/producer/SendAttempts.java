@@ -2,10 +2,13 @@ package io.pomelo.rocketmq.producer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.pomelo.connector.message.MessageProperties;
+import io.pomelo.connector.message.RocketMqMessage;
+import io.pomelo.connector.producer.Fingerprints;
+import io.pomelo.connector.producer.SendAge;
+import io.pomelo.connector.producer.UniqueKey;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.producer.SendAttempt;
-import io.pomelo.rocketmq.message.MessageProperties;
-import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -106,7 +109,7 @@ final class SendAttempts {
         clientId,
         client.getPort(),
         request.getHeader().opaque(),
-        SendScheduler.ATTEMPT_TIMEOUT_MS,
+        SendAge.ATTEMPT_TIMEOUT_MS,
         computeOrderScopeId(clientId, orderScope));
   }
 }

@@ -1,11 +1,13 @@
 package io.pomelo.rocketmq.producer;
 
+import io.pomelo.connector.message.Envelope;
+import io.pomelo.connector.message.HostAddress;
+import io.pomelo.connector.message.MessageProperties;
+import io.pomelo.connector.message.RocketMqMessage;
+import io.pomelo.connector.producer.SendAge;
+import io.pomelo.connector.producer.UniqueKey;
+import io.pomelo.connector.request.RefusalException;
 import io.pomelo.protocol.PomeloException;
-import io.pomelo.rocketmq.message.CompressedBodies;
-import io.pomelo.rocketmq.message.Envelope;
-import io.pomelo.rocketmq.message.HostAddress;
-import io.pomelo.rocketmq.message.MessageProperties;
-import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
@@ -67,7 +69,7 @@ record SendRequest(
     }
     try {
       return decode(request).messages().getLast().getProperty(MessageProperties.UNIQUE_KEY);
-    } catch (RemotingException | PomeloException e) {
+    } catch (RemotingException | RefusalException | PomeloException e) {
       // No attempt of an invalid batch is stored.
       return "";
     }

@@ -5,11 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.connector.message.MessageProperties;
+import io.pomelo.connector.message.RocketMqMessage;
+import io.pomelo.connector.producer.Fingerprints;
+import io.pomelo.connector.producer.PauseDetector;
+import io.pomelo.connector.producer.SendAge;
+import io.pomelo.connector.producer.SendWindows;
 import io.pomelo.protocol.ByteBudget;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Limits;
-import io.pomelo.rocketmq.message.MessageProperties;
-import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
@@ -36,15 +40,8 @@ final class SendScheduler {
   /** Other connections are read between two slices. */
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /**
-   * The three attempts of a call share its timeout, by default 3 s, but each has its own born time.
-   * This much is left to the last one, since no keyed send is told to retry after {@link
-   * #MAX_RETRYABLE_AGE_NANOS}.
-   */
-  static final int ATTEMPT_TIMEOUT_MS = 2500;
-
   private static final long ATTEMPT_TIMEOUT_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(ATTEMPT_TIMEOUT_MS);
+      TimeUnit.MILLISECONDS.toNanos(SendAge.ATTEMPT_TIMEOUT_MS);
 
   private static final long MAX_RETRYABLE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(SendAge.MAX_AGE_MS);

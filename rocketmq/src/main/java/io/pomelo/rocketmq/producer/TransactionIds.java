@@ -1,10 +1,10 @@
 package io.pomelo.rocketmq.producer;
 
 import io.pomelo.client.cluster.MessageId;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.message.MessageProperties;
-import io.pomelo.rocketmq.message.RocketMqMessage;
-import io.pomelo.rocketmq.message.StoreLocation;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.message.MessageProperties;
+import io.pomelo.connector.message.RocketMqMessage;
+import io.pomelo.connector.message.StoreLocation;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.ResponseCode;

@@ -1,14 +1,13 @@
 package io.pomelo.rocketmq.remoting;
 
-import io.pomelo.client.SendOutcomeUnknownException;
 import io.pomelo.client.SendRefusedException;
-import io.pomelo.client.cluster.RequestException;
+import io.pomelo.connector.request.Failures;
+import io.pomelo.connector.request.RefusalException;
 import io.pomelo.protocol.PomeloException;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -38,13 +37,6 @@ public final class RequestDispatcher {
   public void registerSynchronousHandler(
       RequestCode code, Function<RemotingRequest, RemotingResponse> handler) {
     registerHandler(code, request -> CompletableFuture.completedFuture(handler.apply(request)));
-  }
-
-  /** Returns the cause that a future's dependent stage has wrapped. */
-  public static Throwable unwrapFailure(Throwable failure) {
-    return failure instanceof CompletionException
-        ? Objects.requireNonNullElse(failure.getCause(), failure)
-        : failure;
   }
 
   /** Reports a refusal through the future, for {@link #convertFailure}. */
@@ -83,9 +75,12 @@ public final class RequestDispatcher {
   }
 
   public static RemotingResponse convertFailure(Throwable failure) {
-    return switch (unwrapFailure(failure)) {
+    return switch (Failures.unwrapFailure(failure)) {
       case RemotingException e ->
           RemotingResponse.ofError(e.getResponseCode(), String.valueOf(e.getMessage()));
+      case RefusalException e ->
+          RemotingResponse.ofError(
+              selectResponseCode(e.getReason()), String.valueOf(e.getMessage()));
       case PomeloException e -> RemotingResponse.ofError(selectResponseCode(e), e.getMessage());
       case JacksonException e ->
           RemotingResponse.ofError(
@@ -98,14 +93,17 @@ public final class RequestDispatcher {
     };
   }
 
-  /** Returns whether the failed request may have taken effect. */
-  public static boolean isOutcomeUnknown(PomeloException failure) {
-    return failure instanceof SendOutcomeUnknownException
-        || (failure instanceof RequestException e && e.isOutcomeUnknown());
+  private static int selectResponseCode(RefusalException.Reason reason) {
+    return switch (reason) {
+      case ILLEGAL_MESSAGE -> ResponseCode.MESSAGE_ILLEGAL;
+      case ILLEGAL_OPERATION -> ResponseCode.ILLEGAL_OPERATION;
+      case INVALID_PARAMETER -> ResponseCode.INVALID_PARAMETER;
+      case UNAVAILABLE -> ResponseCode.SERVICE_NOT_AVAILABLE;
+    };
   }
 
   private static int selectResponseCode(PomeloException failure) {
-    if (isOutcomeUnknown(failure)) {
+    if (Failures.isOutcomeUnknown(failure)) {
       return ResponseCode.OUTCOME_UNKNOWN;
     }
     return switch (failure.getErrorCode()) {

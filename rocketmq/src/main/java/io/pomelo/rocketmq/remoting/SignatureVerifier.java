@@ -2,6 +2,7 @@ package io.pomelo.rocketmq.remoting;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.pomelo.connector.request.RequestSigner;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.security.ConnectionLogin;

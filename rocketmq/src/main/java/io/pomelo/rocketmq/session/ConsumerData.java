@@ -1,5 +1,6 @@
 package io.pomelo.rocketmq.session;
 
+import io.pomelo.connector.settings.FilterExpression;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.consumer.ExchangeFiltersRequest.MemberFilter;

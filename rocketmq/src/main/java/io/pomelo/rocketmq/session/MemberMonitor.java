@@ -2,11 +2,11 @@ package io.pomelo.rocketmq.session;
 
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.ClientHosts;
-import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.HostMonitor;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import java.time.Duration;

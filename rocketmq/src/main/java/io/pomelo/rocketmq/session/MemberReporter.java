@@ -2,13 +2,13 @@ package io.pomelo.rocketmq.session;
 
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.protocol.consumer.ReportMembersRequest;
 import io.pomelo.protocol.consumer.ReportMembersRequest.MemberCount;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.rocketmq.cluster.Gateway;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;

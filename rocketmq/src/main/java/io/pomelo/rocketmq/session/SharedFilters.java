@@ -2,13 +2,14 @@ package io.pomelo.rocketmq.session;
 
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.RequestException;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.settings.FilterExpression;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.ExchangeFiltersRequest;
 import io.pomelo.protocol.consumer.ExchangeFiltersRequest.MemberFilter;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.rocketmq.cluster.Gateway;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;

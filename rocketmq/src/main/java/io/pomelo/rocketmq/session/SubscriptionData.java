@@ -1,5 +1,6 @@
 package io.pomelo.rocketmq.session;
 
+import io.pomelo.connector.settings.FilterExpression;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -1,8 +1,9 @@
 package io.pomelo.rocketmq.session;
 
 import io.pomelo.client.filter.SqlFilter;
+import io.pomelo.connector.message.EncodedMessage;
+import io.pomelo.connector.settings.FilterExpression;
 import io.pomelo.protocol.PomeloException;
-import io.pomelo.rocketmq.message.EncodedMessage;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.util.Set;

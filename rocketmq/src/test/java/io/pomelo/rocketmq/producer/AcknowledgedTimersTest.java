@@ -2,6 +2,7 @@ package io.pomelo.rocketmq.producer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.connector.producer.SendAge;
 import io.pomelo.protocol.node.TimerSendQuery;
 import io.pomelo.protocol.node.TimerSendQuery.Attempt;
 import io.pomelo.protocol.node.TimerSendQuery.Kind;
@@ -30,7 +31,7 @@ class AcknowledgedTimersTest {
     assertThat(queryKey(1, 900, 11_000)).isTrue();
     // This attempt can have been in transit for 0.6 s.
     assertThat(queryKey(0, 500, 11_000)).isTrue();
-    assertThat(queryKey(-1, 900, 11_000 + SendScheduler.ATTEMPT_TIMEOUT_MS)).isFalse();
+    assertThat(queryKey(-1, 900, 11_000 + SendAge.ATTEMPT_TIMEOUT_MS)).isFalse();
   }
 
   @Test

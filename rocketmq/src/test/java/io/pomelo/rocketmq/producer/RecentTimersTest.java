@@ -8,6 +8,11 @@ import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.runtime.ManualRuntime;
 import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.message.Envelope;
+import io.pomelo.connector.message.HostAddress;
+import io.pomelo.connector.message.RocketMqMessage;
+import io.pomelo.connector.producer.SendAge;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
@@ -19,10 +24,6 @@ import io.pomelo.protocol.metadata.MetadataUpdateCache;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.TimerSendResponse;
 import io.pomelo.protocol.security.Principal;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.message.Envelope;
-import io.pomelo.rocketmq.message.HostAddress;
-import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.remoting.ConnectionBudgets;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
@@ -78,7 +79,7 @@ class RecentTimersTest {
   private CompletableFuture<Long> recordTimer(long sendAgeMs, long keyAgeMs) {
     long deadlineNanos =
         runtime.getClock().getMonotonicNanos()
-            + Duration.ofMillis(SendScheduler.ATTEMPT_TIMEOUT_MS - sendAgeMs).toNanos();
+            + Duration.ofMillis(SendAge.ATTEMPT_TIMEOUT_MS - sendAgeMs).toNanos();
     announcement = new CompletableFuture<>();
     RocketMqMessage timer =
         new RocketMqMessage(
@@ -153,7 +154,7 @@ class RecentTimersTest {
   void denialAfterTheDeadlineShowsNoRetry() {
     failingNodeIds.clear();
     CompletableFuture<Long> timely = recordTimer(0, 10);
-    CompletableFuture<Long> late = recordTimer(SendScheduler.ATTEMPT_TIMEOUT_MS + 1, 10);
+    CompletableFuture<Long> late = recordTimer(SendAge.ATTEMPT_TIMEOUT_MS + 1, 10);
     runtime.advanceMs(1000);
 
     assertThat(timely).isCompletedWithValue(10L);
@@ -176,7 +177,7 @@ class RecentTimersTest {
   @Test
   void timerThatNoMajorityKnowsIsRefusedAtItsDeadline() {
     var _ = recordTimer(0, 60_000);
-    runtime.advanceMs(SendScheduler.ATTEMPT_TIMEOUT_MS + 200);
+    runtime.advanceMs(SendAge.ATTEMPT_TIMEOUT_MS + 200);
 
     assertThat(RequestDispatcher.convertFailure(announcement.exceptionNow()).code())
         .isEqualTo(ResponseCode.SERVICE_NOT_AVAILABLE);

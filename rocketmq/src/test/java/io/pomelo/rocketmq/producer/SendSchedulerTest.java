@@ -8,6 +8,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.pomelo.client.runtime.ManualRuntime;
+import io.pomelo.connector.producer.PauseDetector;
+import io.pomelo.connector.producer.SendAge;
+import io.pomelo.connector.producer.SendWindows;
 import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.HashRange;
@@ -170,7 +173,7 @@ class SendSchedulerTest {
     for (int index = 0; index < 8; index++) {
       writeCompressed(heavy, "heavy", BODY_BYTES / 8, RemotingHeader.ONE_WAY_FLAG);
     }
-    runtime.advanceMs(SendScheduler.ATTEMPT_TIMEOUT_MS + 1);
+    runtime.advanceMs(SendAge.ATTEMPT_TIMEOUT_MS + 1);
   }
 
   private void failFirstSend() {

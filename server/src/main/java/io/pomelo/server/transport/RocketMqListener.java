@@ -7,6 +7,8 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pomelo.client.runtime.NettyRuntime;
 import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.connector.ConnectorOptions;
+import io.pomelo.connector.producer.PauseDetector;
 import io.pomelo.grpc.GrpcAdapter;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.Encodable;
@@ -15,7 +17,6 @@ import io.pomelo.protocol.node.TimerSendResponse;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.rocketmq.RocketMqAdapter;
 import io.pomelo.rocketmq.producer.AcknowledgedTimers;
-import io.pomelo.rocketmq.producer.PauseDetector;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions.ThreadRole;
 import io.pomelo.server.config.NodeConfig;
@@ -149,8 +150,8 @@ public final class RocketMqListener implements AdapterQueries, AutoCloseable {
     return runtime;
   }
 
-  private RocketMqAdapter.Options createOptions(HostPort address) {
-    return new RocketMqAdapter.Options(
+  private ConnectorOptions createOptions(HostPort address) {
+    return new ConnectorOptions(
         config.nodeId(),
         config.groupId(),
         ServerAddress.parse(config.clientAddress().toString()),

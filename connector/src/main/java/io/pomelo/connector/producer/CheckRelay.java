@@ -1,0 +1,120 @@
+package io.pomelo.connector.producer;
+
+import io.pomelo.client.OpenTransaction;
+import io.pomelo.client.TransactionChecker;
+import io.pomelo.client.TransactionState;
+import io.pomelo.client.cluster.MessageId;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.message.MessageProperties;
+import io.pomelo.connector.message.RocketMqMessage;
+import io.pomelo.protocol.producer.SendAttempt;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Passes the leaders' transaction checks on to RocketMQ clients, once a message's immunity has
+ * ended.
+ */
+public final class CheckRelay implements TransactionChecker {
+  /** RocketMQ's minimum age of a checked transaction, on which applications may rely. */
+  private static final long DEFAULT_IMMUNITY_MS = 6000;
+
+  /** No retry joins a transaction after its next check, whatever the clocks say about its age. */
+  private static final int MAX_CHECKS_BEFORE_RETRY = 3;
+
+  /** A check holds one of its group's limited slots until the client answers, or for this long. */
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(15);
+
+  /** {@code checkSender} sends the check to a client, or returns false if there is none. */
+  public record HalfMessage(RocketMqMessage message, BooleanSupplier checkSender) {}
+
+  private final Gateway gateway;
+  private final Function<OpenTransaction, CompletableFuture<Optional<HalfMessage>>> reader;
+  private final Map<String, CompletableFuture<Boolean>> answersByTransactionId = new HashMap<>();
+
+  /** {@code reader} runs on the event loop, and finds nothing for a decided transaction. */
+  public CheckRelay(
+      Gateway gateway, Function<OpenTransaction, CompletableFuture<Optional<HalfMessage>>> reader) {
+    this.gateway = gateway;
+    this.reader = reader;
+  }
+
+  /** Frees the slot of the transaction's check, if one is outstanding. */
+  public void recordAnswer(MessageId transactionId) {
+    CompletableFuture<Boolean> answer = answersByTransactionId.get(transactionId.toString());
+    if (answer != null) {
+      answer.complete(true);
+    }
+  }
+
+  /** Runs on a virtual thread. The client's answer is a request of its own, which decides. */
+  @Override
+  public TransactionState checkTransaction(OpenTransaction check)
+      throws InterruptedException, ExecutionException {
+    boolean mayRestartImmunity =
+        check.checkCount() <= MAX_CHECKS_BEFORE_RETRY
+            && callOnEventLoop(() -> CompletableFuture.completedFuture(gateway.getWallTimeMs()))
+                    - check.preparedAtMs()
+                <= SendAttempt.MAX_SHARED_TRANSACTION_AGE_MS;
+    long remainingMs = callOnEventLoop(() -> checkUnlessImmune(check, false));
+    // A longer immunity is left to a later check.
+    if (!mayRestartImmunity && remainingMs > 0 && remainingMs <= DEFAULT_IMMUNITY_MS) {
+      Thread.sleep(remainingMs);
+      callOnEventLoop(() -> checkUnlessImmune(check, true));
+    }
+    return TransactionState.UNKNOWN;
+  }
+
+  /**
+   * Returns the remaining immunity in milliseconds, or 0 once the check has ended. No wait retains
+   * the half message, since each group can have many checks of the largest body outstanding.
+   */
+  private CompletableFuture<Long> checkUnlessImmune(OpenTransaction check, boolean hasWaited) {
+    return reader
+        .apply(check)
+        .thenCompose(
+            half -> {
+              if (half.isEmpty()) {
+                return CompletableFuture.completedFuture(0L);
+              }
+              long remainingMs =
+                  getImmunityMs(half.get().message())
+                      - Math.max(0, gateway.getWallTimeMs() - check.preparedAtMs());
+              if (remainingMs > 0 && !hasWaited) {
+                return CompletableFuture.completedFuture(remainingMs);
+              }
+              return half.get().checkSender().getAsBoolean()
+                  ? awaitAnswer(check.transactionId()).thenApply(_ -> 0L)
+                  : CompletableFuture.completedFuture(0L);
+            });
+  }
+
+  private <T> T callOnEventLoop(Supplier<CompletableFuture<T>> operation)
+      throws InterruptedException, ExecutionException {
+    return CompletableFuture.completedFuture(operation)
+        .thenComposeAsync(Supplier::get, gateway.getRuntime())
+        .get();
+  }
+
+  private static long getImmunityMs(RocketMqMessage message) {
+    String seconds = message.getProperty(MessageProperties.CHECK_IMMUNITY_SECONDS);
+    return seconds.matches("\\d{1,9}")
+        ? TimeUnit.SECONDS.toMillis(Long.parseLong(seconds))
+        : DEFAULT_IMMUNITY_MS;
+  }
+
+  private CompletableFuture<Boolean> awaitAnswer(String transactionId) {
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    answersByTransactionId.put(transactionId, answer);
+    gateway.getRuntime().schedule(ANSWER_TIMEOUT, () -> answer.complete(false));
+    return answer.whenComplete((_, _) -> answersByTransactionId.remove(transactionId, answer));
+  }
+}

@@ -1,0 +1,59 @@
+package io.pomelo.connector.producer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.pomelo.connector.message.MessageProperties;
+import io.pomelo.connector.message.RocketMqMessage;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** Computes the hashes by which all nodes recognize a send call or a client. */
+public final class Fingerprints {
+  private Fingerprints() {}
+
+  /**
+   * Covers what an application has specified, and nothing that changes between attempts.
+   *
+   * @param callFields distinguish calls whose message ids can be equal
+   */
+  public static UUID hashMessage(String topic, RocketMqMessage message, String... callFields) {
+    List<String> fields = new ArrayList<>(List.of(callFields));
+    fields.addAll(List.of(topic, Integer.toString(message.getEnvelope().flag())));
+    new TreeMap<>(message.getProperties())
+        .forEach(
+            (name, value) -> {
+              if (!MessageProperties.isUnstored(name)) {
+                fields.add(name);
+                fields.add(value);
+              }
+            });
+    return computeHash(fields, message.getBody());
+  }
+
+  public static long hashFields(String... fields) {
+    return computeHash(List.of(fields), new byte[0]).getMostSignificantBits();
+  }
+
+  private static UUID computeHash(List<String> fields, byte[] body) {
+    MessageDigest digest;
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java platform has SHA-256", e);
+    }
+    ByteBuffer length = ByteBuffer.allocate(Integer.BYTES);
+    digest.update(length.putInt(0, fields.size()).array());
+    for (String field : fields) {
+      byte[] bytes = field.getBytes(UTF_8);
+      digest.update(length.putInt(0, bytes.length).array());
+      digest.update(bytes);
+    }
+    ByteBuffer hash = ByteBuffer.wrap(digest.digest(body));
+    return new UUID(hash.getLong(), hash.getLong());
+  }
+}

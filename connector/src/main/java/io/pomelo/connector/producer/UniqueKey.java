@@ -1,0 +1,74 @@
+package io.pomelo.connector.producer;
+
+import io.pomelo.connector.message.MessageProperties;
+import io.pomelo.connector.message.RocketMqMessage;
+import java.util.HexFormat;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a Remoting client's UNIQ_KEY shows. The client generates it when it first sends a message
+ * object, and keeps it for its own retries and for the application's further sends of that object.
+ *
+ * <pre>
+ * hexadecimal: IP address | i16 process | i32 class loader | u32 ms since the month began | i16 counter
+ * </pre>
+ *
+ * @param ageMs the time from the key's generation to the born time of the present attempt
+ */
+public record UniqueKey(String processId, long ageMs) {
+  /** An older key does not stem from the present call. */
+  public static final long MAX_CALL_DURATION_MS = 30_000;
+
+  /** Covers four attempts that each last until their deadline, and the start of a fifth. */
+  public static final long ASSUMED_CALL_AGE_MS = 4L * SendAge.ATTEMPT_TIMEOUT_MS;
+
+  /** A first attempt reads its clock twice, which can advance by a millisecond in between. */
+  private static final long MIN_REPEATED_AGE_MS = 2;
+
+  /** In every time zone, a month begins at a multiple of this. */
+  private static final long ZONE_OFFSET_STEP_MS = TimeUnit.MINUTES.toMillis(15);
+
+  private static final int IPV4_LENGTH = 32;
+  private static final int IPV6_LENGTH = 56;
+  private static final int TIME_LENGTH = 8;
+  private static final int COUNTER_LENGTH = 4;
+
+  public static @Nullable UniqueKey tryParse(RocketMqMessage message) {
+    return tryParse(
+        message.getProperty(MessageProperties.UNIQUE_KEY), message.getEnvelope().bornAtMs());
+  }
+
+  /** Returns null if {@code text} has another layout. */
+  public static @Nullable UniqueKey tryParse(String text, long bornAtMs) {
+    if ((text.length() != IPV4_LENGTH && text.length() != IPV6_LENGTH)
+        || !text.chars().allMatch(HexFormat::isHexDigit)
+        || bornAtMs <= SendAge.NO_BORN_TIME) {
+      return null;
+    }
+    int timeIndex = text.length() - COUNTER_LENGTH - TIME_LENGTH;
+    long timeMs = HexFormat.fromHexDigitsToLong(text, timeIndex, timeIndex + TIME_LENGTH);
+    return new UniqueKey(
+        text.substring(0, timeIndex), Math.floorMod(bornAtMs - timeMs, ZONE_OFFSET_STEP_MS));
+  }
+
+  /**
+   * Returns how long before an attempt with {@code keyAgeMs} its call may have begun, or 0 for a
+   * first attempt.
+   */
+  public static long estimateCallAgeMs(long keyAgeMs) {
+    if (keyAgeMs < MIN_REPEATED_AGE_MS) {
+      return 0;
+    }
+    return keyAgeMs <= MAX_CALL_DURATION_MS ? keyAgeMs : ASSUMED_CALL_AGE_MS;
+  }
+
+  /** A key that the application has assigned counts as generated at the epoch. */
+  public static long computeAgeMs(String text, long bornAtMs) {
+    UniqueKey key = tryParse(text, bornAtMs);
+    if (key != null) {
+      return key.ageMs();
+    }
+    return text.isEmpty() ? 0 : bornAtMs;
+  }
+}

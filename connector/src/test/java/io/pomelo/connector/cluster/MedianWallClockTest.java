@@ -1,0 +1,25 @@
+package io.pomelo.connector.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.protocol.ManualClock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MedianWallClockTest {
+  @ParameterizedTest
+  @CsvSource({"0, 0", "3600000, 0", "-5700, 0", "0, 3600000", "0, -3600000"})
+  void oneWrongClockDoesNotAffectTheTime(long localErrorMs, long peerErrorMs) {
+    ManualClock local = new ManualClock();
+    MedianWallClock clock = new MedianWallClock(local);
+    long requestedAtMs = local.getMonotonicMs();
+    local.advanceMs(10);
+    long correctMs = local.getWallTimeMs() - localErrorMs;
+    local.advanceMs(10);
+    clock.recordReading(1, correctMs, requestedAtMs);
+    clock.recordReading(2, correctMs + peerErrorMs, requestedAtMs);
+    local.advanceMs(990);
+
+    assertThat(clock.getWallTimeMs() - correctMs).isBetween(1000L, 1020L);
+  }
+}

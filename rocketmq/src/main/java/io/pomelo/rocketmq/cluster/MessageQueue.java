@@ -1,4 +1,0 @@
-package io.pomelo.rocketmq.cluster;
-
-/** A queue as JSON bodies name it. */
-public record MessageQueue(String topic, String brokerName, int queueId) {}

@@ -1,5 +1,0 @@
-/** RocketMQ's group and topic settings, stored as topic attributes in the cluster's metadata. */
-@NullMarked
-package io.pomelo.rocketmq.settings;
-
-import org.jspecify.annotations.NullMarked;
