@@ -9,6 +9,10 @@
   <artifactId>pomelo-broker</artifactId>
   <description>Broker state machine and leader duties</description>
 
+  <properties>
+    <test.forkCount>0.07C</test.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>

@@ -1,6 +1,5 @@
 package io.pomelo.broker.consumer.subscription;
 
-import io.pomelo.broker.consumer.progress.StartOffsetSearch;
 import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.SubscriptionRegistry;
 import io.pomelo.broker.consumer.state.TopicLookup;

@@ -1,7 +1,6 @@
 package io.pomelo.broker.consumer.subscription;
 
 import io.netty.buffer.ByteBuf;
-import io.pomelo.broker.consumer.progress.StartOffsetSearch;
 import io.pomelo.broker.consumer.subscription.SubscriptionMerger.Effect;
 import io.pomelo.broker.consumer.subscription.SubscriptionMerger.Plan;
 import io.pomelo.broker.core.BrokerContext;

@@ -1,4 +1,4 @@
-package io.pomelo.broker.consumer.progress;
+package io.pomelo.broker.consumer.subscription;
 
 import io.pomelo.broker.consumer.subscription.SubscriptionMerger.Effect;
 import io.pomelo.broker.consumer.subscription.SubscriptionMerger.Plan;
