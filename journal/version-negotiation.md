@@ -38,3 +38,19 @@ forces the compaction had reclaimed the acknowledged messages, as designed. The 
 Two further topics get random settings, deletions, resets and dead letters. Before the fixes, 9 of 200 seeds stalled on the topic with
 `backlog-policy=drop`, and 5 of 400 without that policy lost a message. After the fixes to expired gaps and to dead-letter redelivery,
 300 of 300 passed. The failed seeds were not traced to those two faults one by one.
+
+## No service below version 3
+
+Release 0.3.0 carried fallbacks for nodes of 0.1.0 and 0.2.0 in the client, both connectors and the tools. They were deleted, so a group must not serve below version 3.
+
+| Option | Result |
+|---|---|
+| Serve at the old version until all members report | Rejected. Every fallback would have to stay |
+| Serve nothing until all members report | Rejected. A full stop with one dead node would never end, and neither would the bootstrap of a group with a silent member |
+| Raise to 3 without the members that are silent for one election timeout | Chosen. It also replaced two special cases, for a promotion and for an abandonment. An old node that returns stops at the command that it cannot apply |
+
+A follower cannot tell from Raft messages that its leader is old, and its connectors would forward to that leader. So `ReleaseCheck` asks all nodes for their releases
+while the node's own group is below version 3, and stops the node. `ClusterView` does the same for the tools. A whole old group that starts after all others have been raised is found only by the tools.
+
+The leader's checks of which commands a version allows remain: the simulator writes data of versions 1 and 2 with them, for `UpgradeScenarioTest`.
+Optional trailing fields remain where the decoder also reads a log command, or where 0.3.0 omits them.

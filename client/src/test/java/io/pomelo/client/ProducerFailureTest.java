@@ -12,8 +12,11 @@ import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.runtime.MemoryNode;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.producer.BatchLimit;
+import io.pomelo.protocol.producer.ClockReading;
+import io.pomelo.protocol.producer.LeaderTime;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.SendAttempt;
 import java.time.Duration;
@@ -229,8 +232,10 @@ class ProducerFailureTest {
 
   private void assertThirdSendAvoidsTheFullGroup(Supplier<Producer> producers) {
     cluster.scripts.put(
-        FrameType.READ_CLOCK, FakeCluster.refuseWith(ErrorCode.UNSUPPORTED_REQUEST));
-    cluster.scripts.put(FrameType.PRODUCE, FakeCluster.refuseWith(ErrorCode.DISK_FULL));
+        FrameType.READ_CLOCK,
+        (request, body, apply) ->
+            request.sendResponse(new ClockReading(new LeaderTime(1, 0), FormatVersion.CURRENT)));
+    cluster.scripts.put(FrameType.PRODUCE_ATTEMPTS, FakeCluster.refuseWith(ErrorCode.DISK_FULL));
     List<String> failures = new ArrayList<>();
 
     for (int i = 0; i < 3; i++) {

@@ -142,13 +142,7 @@ public final class Controller implements StateMachine, RequestHandler {
           } else {
             checkRecovered();
           }
-          if (change instanceof AlterTopicRequest alter
-              && !alter.attributes().isEmpty()
-              && !supportsAttributes()) {
-            declineAttributes(request, alter);
-          } else {
-            submitChange(request, change);
-          }
+          submitChange(request, change);
         }
       }
     }
@@ -238,23 +232,6 @@ public final class Controller implements StateMachine, RequestHandler {
     } else {
       proposal.run();
     }
-  }
-
-  /** A replica of format version 1 would drop the attributes. Only newer groups report a budget. */
-  private boolean supportsAttributes() {
-    return log.getFormatVersion() >= FormatVersion.V2
-        && getMetadata().getGroups().stream()
-            .allMatch(group -> catalog.getBudgets().hasBudget(group.groupId()));
-  }
-
-  /** An adapter adds missing attributes for its clients, which must work during the upgrade. */
-  private void declineAttributes(Request request, AlterTopicRequest change) {
-    if (!change.keepsAttributes()) {
-      throw new PomeloException(
-          ErrorCode.METADATA_STALE,
-          "topic attributes need format version 2 in every group; finish the upgrade first");
-    }
-    request.sendResponse(new MetadataChangeResponse(getMetadata().getVersion()));
   }
 
   private void listCredentials(Request request) {

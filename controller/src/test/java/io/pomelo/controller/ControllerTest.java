@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.pomelo.controller.placement.GroupBudgets;
 import io.pomelo.controller.placement.QueueIdAllocator;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
@@ -99,17 +98,11 @@ class ControllerTest {
   }
 
   @Test
-  void attributesNeedUpgradedGroupsSurviveARestartAndEndWithTheirTopic() {
+  void attributesSurviveARestartAndEndWithTheirTopic() {
     createTopic("orders", 3);
     ClusterMetadata copy = controller.getMetadata();
     AlterTopicRequest change =
         AlterTopicRequest.ofAttributes(newOperationId(), "orders", Map.of("fifo", "true"));
-    assertThatThrownBy(() -> changeTopic(FrameType.ALTER_TOPIC, change))
-        .hasMessageContaining("format version 2");
-    for (int groupId = 0; groupId < 3; groupId++) {
-      controller.apply(
-          GroupBudgets.COMMAND_TYPE, Unpooled.buffer().writeInt(groupId).writeLong(1L << 30), 0, 0);
-    }
 
     changeTopic(FrameType.ALTER_TOPIC, change);
     createTopic("payments", 3);
@@ -130,14 +123,8 @@ class ControllerTest {
   }
 
   @Test
-  void firstValueOfAMissingAttributeIsKeptAndWaitsForNoUpgrade() {
+  void firstValueOfAMissingAttributeIsKept() {
     createTopic("orders", 3);
-    addMissingNamespace("early");
-    assertThat(controller.getMetadata().getAttributes().valuesByTopic()).isEmpty();
-    for (int groupId = 0; groupId < 3; groupId++) {
-      controller.apply(
-          GroupBudgets.COMMAND_TYPE, Unpooled.buffer().writeInt(groupId).writeLong(1L << 30), 0, 0);
-    }
 
     addMissingNamespace("first");
     addMissingNamespace("second");

@@ -139,24 +139,6 @@ class GrowthTest {
     createTopic("stock", 1);
   }
 
-  @Test
-  void abandonmentRaisesTheFormatVersionWithoutTheAbandonedNodes() {
-    startCluster(2);
-    log.setFormatVersion(FormatVersion.V2);
-    log.setRestoreGeneration(1);
-    controller.recoverMetadata((_, _, _, _) -> {}, initialMetadata.getTopology());
-    assertThat(catchThrowable(() -> abandonGroup(1))).isNotNull();
-    assertThat(log.getAbandonedNodeIds()).isEmpty();
-    synchronizeGroup(0, 1);
-
-    assertThatThrownBy(() -> abandonGroup(1)).hasMessageContaining("needs format version 3");
-
-    assertThat(log.getAbandonedNodeIds()).containsExactlyInAnyOrder(3, 4, 5);
-    log.raiseFormatVersion(controller);
-    abandonGroup(1);
-    assertThat(controller.getMetadata().getGroups()).hasSize(1);
-  }
-
   private void abandonGroup(int groupId) {
     changeMetadata(
         FrameType.ABANDON_GROUPS, new AbandonGroupsRequest(newOperationId(), List.of(groupId)));

@@ -13,7 +13,6 @@ import io.pomelo.grpc.producer.GrpcTransactionService;
 import io.pomelo.grpc.session.GrpcRouteService;
 import io.pomelo.grpc.session.IsolationMonitor;
 import io.pomelo.grpc.session.TelemetryService;
-import io.pomelo.grpc.session.UpgradeStatus;
 import io.pomelo.grpc.transport.CallDispatcher;
 import io.pomelo.grpc.transport.GrpcConnections;
 import io.pomelo.grpc.transport.GrpcServer;
@@ -43,9 +42,8 @@ public final class GrpcAdapter implements AutoCloseable {
         new BatchingProducer(gateway.getCluster(), options.createProducerOptions());
     transactions = new GrpcTransactionService(gateway, options.createProducerOptions());
     isolation = new IsolationMonitor(gateway, connections);
-    UpgradeStatus upgrade = new UpgradeStatus(gateway);
-    telemetry = new TelemetryService(gateway, transactions, upgrade);
-    consumers = new TopicConsumers(gateway, producer, upgrade, options.bufferBytes());
+    telemetry = new TelemetryService(gateway, transactions);
+    consumers = new TopicConsumers(gateway, producer, options.bufferBytes());
 
     CallDispatcher dispatcher = new CallDispatcher(connections);
     new GrpcRouteService(gateway).registerHandlers(dispatcher);

@@ -21,6 +21,12 @@ public final class FormatVersion {
   /** The highest version that this build supports. */
   public static final int CURRENT = V4;
 
+  /**
+   * The lowest version at which a group serves. Data of an older one is opened and raised, and a
+   * node or tool refuses to work with a node that supports only older ones.
+   */
+  public static final int MIN_SERVING = V3;
+
   private FormatVersion() {}
 
   /** Reads a version from the end of a message, which a {@link #V1} sender omits. */

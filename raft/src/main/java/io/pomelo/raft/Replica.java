@@ -54,7 +54,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -634,14 +633,6 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   @Override
   public int getFormatVersion() {
     return group.getFormatVersion();
-  }
-
-  @Override
-  public void negotiateVersionWithout(Set<Integer> abandonedNodeIds) {
-    Leader leader = findLeader();
-    if (leader != null && isLeader()) {
-      leader.negotiateVersionWithout(abandonedNodeIds);
-    }
   }
 
   @Override

@@ -28,7 +28,7 @@ class PromotionTest extends ThreeNodeTestBase {
   private boolean keepsAbsentVoter;
 
   @Test
-  void groupOfVersion1ServesAtVersion2WithoutItsLostNode() {
+  void groupOfVersion1ServesAtVersion3WithoutItsLostNode() {
     fixture = new GroupFixture(1, 3);
     group = fixture.group;
     for (SimulatedNode<CheckedMachine> node : group.getNodes()) {
@@ -42,7 +42,7 @@ class PromotionTest extends ThreeNodeTestBase {
 
     promoteFollower();
 
-    assertThat(follower.getReplica().getFormatVersion()).isEqualTo(FormatVersion.V2);
+    assertThat(follower.getReplica().getFormatVersion()).isEqualTo(FormatVersion.V3);
   }
 
   @ParameterizedTest

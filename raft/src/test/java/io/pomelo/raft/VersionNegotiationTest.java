@@ -6,8 +6,9 @@ import io.pomelo.protocol.FormatVersion;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VersionNegotiationTest {
   private final GroupFixture fixture = new GroupFixture(1, 3);
@@ -22,49 +23,49 @@ class VersionNegotiationTest {
 
   @Test
   void versionRisesOnlyWhenTheLastMemberIsUpgraded() {
-    nodes.forEach(node -> restartAt(node, FormatVersion.V1));
+    nodes.forEach(node -> restartAt(node, FormatVersion.V3));
     for (SimulatedNode<CheckedMachine> node : nodes) {
       fixture.assertConvergence();
-      assertVersion(FormatVersion.V1);
-      restartAt(node, FormatVersion.V2);
+      assertVersion(FormatVersion.V3);
+      restartAt(node, FormatVersion.V4);
     }
     fixture.assertConvergence();
-    assertVersion(FormatVersion.V2);
+    assertVersion(FormatVersion.V4);
   }
 
   @Test
   void memberThatIsDownKeepsTheVersionLow() {
-    nodes.forEach(node -> restartAt(node, FormatVersion.V1));
+    nodes.forEach(node -> restartAt(node, FormatVersion.V3));
     fixture.assertConvergence();
     nodes.get(2).stop();
-    restartAt(nodes.get(0), FormatVersion.V2);
-    restartAt(nodes.get(1), FormatVersion.V2);
+    restartAt(nodes.get(0), FormatVersion.V4);
+    restartAt(nodes.get(1), FormatVersion.V4);
     group.runFor(3000);
     nodes.get(2).start();
     fixture.assertConvergence();
-    assertVersion(FormatVersion.V1);
+    assertVersion(FormatVersion.V3);
   }
 
-  @Test
-  void versionRisesWithoutAnAbandonedMemberOnlyWhileItIsDown() {
-    nodes.forEach(node -> restartAt(node, FormatVersion.V2));
-    fixture.assertConvergence();
-    restartAt(nodes.get(0), FormatVersion.V3);
-    restartAt(nodes.get(1), FormatVersion.V3);
-    fixture.assertConvergence();
-    assertThat(negotiateVersionWithout(2)).isEqualTo(FormatVersion.V2);
+  @ParameterizedTest
+  @ValueSource(ints = {FormatVersion.V1, FormatVersion.V2})
+  void oldGroupServesAtVersion3WhileAMemberIsDown(int oldVersion) {
+    startGroupAndStopItAt(oldVersion);
+    nodes.forEach(node -> node.setMaxFormatVersion(FormatVersion.CURRENT));
+    nodes.get(0).start();
+    nodes.get(1).start();
 
-    nodes.get(2).stop();
-    group.runFor(3000);
+    assertThat(group.awaitLeader().getReplica().getFormatVersion()).isEqualTo(FormatVersion.V3);
 
-    assertThat(negotiateVersionWithout(1)).isEqualTo(FormatVersion.V2);
-    assertThat(negotiateVersionWithout(2)).isEqualTo(FormatVersion.V3);
+    nodes.get(2).start();
+    fixture.assertConvergence();
+    assertVersion(FormatVersion.CURRENT);
   }
 
-  private int negotiateVersionWithout(int nodeId) {
-    group.awaitLeader().getReplica().negotiateVersionWithout(Set.of(nodeId));
-    group.runFor(3000);
-    return group.awaitLeader().getReplica().getFormatVersion();
+  private void startGroupAndStopItAt(int maxFormatVersion) {
+    nodes.forEach(node -> restartAt(node, maxFormatVersion));
+    fixture.assertConvergence();
+    assertVersion(maxFormatVersion);
+    nodes.forEach(SimulatedNode::stop);
   }
 
   @Test

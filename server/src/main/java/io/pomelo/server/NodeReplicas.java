@@ -26,6 +26,7 @@ import io.pomelo.server.metadata.ExclusionProbe;
 import io.pomelo.server.metadata.GroupRemovalGuard;
 import io.pomelo.server.metadata.MetadataRequests;
 import io.pomelo.server.metadata.MetadataSynchronizer;
+import io.pomelo.server.metadata.ReleaseCheck;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.witness.NodeWitnesses;
 import java.util.ArrayList;
@@ -48,6 +49,7 @@ public final class NodeReplicas {
   private final MetadataSynchronizer synchronizer;
   private final GroupRemovalGuard guard;
   private final ExclusionProbe exclusionProbe;
+  private final ReleaseCheck releaseCheck;
   private final LeaderBalancer balancer;
   private final NodeWitnesses witnesses;
   private final LogWritePriority logWritePriority;
@@ -61,7 +63,9 @@ public final class NodeReplicas {
       Supplier<BootstrapPlan> plan,
       NodeRequestSender requestSender,
       NodeWitnesses witnesses,
-      LogWritePriority logWritePriority) {
+      LogWritePriority logWritePriority,
+      ReleaseCheck releaseCheck) {
+    this.releaseCheck = releaseCheck;
     this.logWritePriority = logWritePriority;
     this.witnesses = witnesses;
     this.broker = broker;
@@ -146,6 +150,7 @@ public final class NodeReplicas {
     if (controllerHost.poll()) {
       addReplica(SignedCommit.CONTROLLER, Objects.requireNonNull(controllerHost.getOpenReplica()));
     }
+    releaseCheck.poll(broker.getFormatVersion());
     exclusionProbe.poll();
     if (exclusionProbe.isExcluded()
         && broker.isLeader()

@@ -184,7 +184,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
           request.sendResponse(
               getHealth()
                   .restrictToVersion(
-                      request.decodeBody(body, NodeHealthRequest::decodeOptional).formatVersion()));
+                      request.decodeBody(body, NodeHealthRequest::decode).formatVersion()));
       case EXCHANGE_COMMIT ->
           requireReplicas()
               .getWitnesses()

@@ -36,11 +36,8 @@ final class RecoveryRequests {
       case READ_LOG ->
           export.readLog(request.decodeBody(body, ReadLogRequest::decode), new Responder(request));
       case DESCRIBE_CHECKPOINT ->
-          // A tool of release 0.2 would take one page for the whole checkpoint.
           request.sendResponse(
-              body.isReadable()
-                  ? export.describeCheckpointPage(request.decodeBody(body, ByteBuf::readInt))
-                  : export.describeCheckpoint());
+              export.describeCheckpointPage(request.decodeBody(body, ByteBuf::readInt)));
       case READ_CHECKPOINT ->
           export.readCheckpoint(
               request.decodeBody(body, ReadCheckpointRequest::decode), new Responder(request));

@@ -14,6 +14,7 @@ import io.pomelo.raft.config.ReplicaEnvironment;
 import io.pomelo.raft.config.ReplicaIdentity;
 import io.pomelo.raft.config.Voter;
 import io.pomelo.server.environment.NodeEnvironment;
+import io.pomelo.server.metadata.ReleaseCheck;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.witness.NodeWitnesses;
 import io.pomelo.storage.StorageExecutors;
@@ -81,7 +82,12 @@ public final class ReplicaFactory {
             directory.getWitnessDirectory(),
             topology,
             environment),
-        logWritePriority);
+        logWritePriority,
+        new ReleaseCheck(
+            limits.brokerReplica().getMinServingVersion(),
+            newestPlan,
+            environment.requestSender(),
+            environment.clock()));
   }
 
   private Replica<Broker> openBroker(BootstrapPlan plan, ClusterMetadata initialMetadata)

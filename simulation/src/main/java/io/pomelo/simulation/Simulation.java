@@ -170,7 +170,8 @@ public final class Simulation {
    */
   private void scheduleUpgrade() {
     List<Machine> machines = cluster.getMachines();
-    int releasedVersion = kernel.getRandom().nextInt(FormatVersion.V1, FormatVersion.CURRENT);
+    int releasedVersion =
+        kernel.getRandom().nextInt(FormatVersion.MIN_SERVING, FormatVersion.CURRENT);
     machines.forEach(machine -> machine.setMaxFormatVersion(releasedVersion));
     kernel.scheduleEvent(FAULT_PHASE_NANOS, faults::restartOutdatedNodes);
     kernel.scheduleEvent(

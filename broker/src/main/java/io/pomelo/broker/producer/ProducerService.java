@@ -15,8 +15,6 @@ import io.pomelo.broker.retention.DiskUsage;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.FormatVersion;
-import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
@@ -229,24 +227,9 @@ public final class ProducerService implements BrokerComponent {
   }
 
   private void submitBatch(Request request, ByteBuf body, long nowNanos, long timeoutNanos) {
-    if (context.log().getFormatVersion() < FormatVersion.V3) {
-      checkPropertiesSizes(body);
-    }
+
     Sender sender = getOrAddSender(request.connection(), ProduceBatch.getSessionId(body));
     Objects.requireNonNull(scheduler).submitBatch(sender, request, body, nowNanos, timeoutNanos);
-  }
-
-  /** A replica of release 0.2.0 takes a record above its own limits for damage. */
-  private static void checkPropertiesSizes(ByteBuf body) {
-    int index = body.readerIndex() + ProduceBatch.HEADER_SIZE;
-    for (int count = ProduceBatch.getRecordCount(body); count > 0; count--) {
-      Limits.checkLimit(
-          "below format version 3, properties size",
-          MessageRecord.getPropertiesLength(body, index),
-          Limits.MAX_PROPERTIES_BYTES,
-          "bytes");
-      index += MessageRecord.getSize(body, index);
-    }
   }
 
   private void proposeBatch(Sender sender, Request request, ByteBuf body, long arrivalNanos) {

@@ -22,8 +22,6 @@ import io.pomelo.client.inspection.SuccessorWaits;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.transaction.TransactionDecider;
 import io.pomelo.client.transaction.TransactionListing;
-import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
@@ -128,16 +126,7 @@ public final class ClusterAdminClient implements AdminClient {
         .changeMetadata(
             FrameType.ALTER_TOPIC,
             operationId -> AlterTopicRequest.ofAttributes(operationId, name, changes))
-        .thenAccept(
-            metadata -> {
-              // A controller of release 0.1 ignores the end of the request.
-              if (metadata.getAttributes().version() == 0
-                  && !changes.values().stream().allMatch(String::isEmpty)) {
-                throw new PomeloException(
-                    ErrorCode.UNSUPPORTED_REQUEST,
-                    "the controller's release stores no topic attributes");
-              }
-            });
+        .thenAccept(metadata -> {});
   }
 
   @Override

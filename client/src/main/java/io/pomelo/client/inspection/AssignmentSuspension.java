@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 /**
  * Runs a change of progress while no member owns a successor of the changed queues. A member keeps
  * a key serial only within one queue, so a sealed queue must not be moved back during a handler
- * call in one of its successors. Broker groups below format version 3 are not suspended.
+ * call in one of its successors.
  *
  * <p>A suspension stops all keys, so an attempt ends at its drain timeout. The next one, with a
  * longer timeout, begins only after the calls that outlasted it have returned.
@@ -89,15 +89,6 @@ final class AssignmentSuspension {
                                         .runAttempt(change))));
   }
 
-  /** Fails with UNSUPPORTED_REQUEST if the group is below format version 3, and changes nothing. */
-  static CompletableFuture<Void> checkSupport(
-      LeaderRequests requests, SubscriptionId subscription, int groupId) {
-    // No operation has this id.
-    SuspendAssignmentsRequest end =
-        new SuspendAssignmentsRequest(subscription, Long.MAX_VALUE, /* isSuspended= */ false);
-    return requests.sendRequest(groupId, createCall(end)).thenAccept(revokedCount -> {});
-  }
-
   /** Returns whether another attempt is needed. */
   private CompletableFuture<Boolean> runAttempt(Supplier<CompletableFuture<Void>> change) {
     List<Integer> groupIds = operation.groupIds();
@@ -154,10 +145,6 @@ final class AssignmentSuspension {
                 sendRequest(groupId, /* isSuspended= */ false).handle((count, failure) -> true))
         .exceptionallyCompose(
             failure -> {
-              if (LeaderRequests.hasErrorCode(failure, ErrorCode.UNSUPPORTED_REQUEST)) {
-                markReleased(groupId);
-                return CompletableFuture.completedFuture(true);
-              }
               release.completeExceptionally(failure);
               return CompletableFuture.failedFuture(failure);
             });

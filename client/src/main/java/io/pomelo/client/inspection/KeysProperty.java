@@ -3,7 +3,6 @@ package io.pomelo.client.inspection;
 import io.netty.buffer.Unpooled;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.cluster.Call;
-import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.Cursor;
@@ -33,9 +32,6 @@ final class KeysProperty {
 
   /** The messages that are sampled at each end of a queue, and at the start of another source. */
   private static final int SAMPLE_SIZE = 128;
-
-  /** Stands for the response of a leader of release 0.1. */
-  private static final KeyUsage ALL_UNTRACKED = new KeyUsage(List.of(), List.of(MessageFilter.ANY));
 
   private final LeaderRequests requests;
   private final MessageFilter filter;
@@ -90,19 +86,11 @@ final class KeysProperty {
   }
 
   private CompletableFuture<KeyUsage> readUsage(int groupId) {
-    return requests
-        .sendRead(
-            groupId,
-            new Call<>(
-                FrameType.GET_KEY_USAGE,
-                target -> target.writeInt(filter.topicId()),
-                KeyUsage::decode),
-            new KeyUsage(List.of(), List.of()))
-        .exceptionallyCompose(
-            failure ->
-                LeaderRequests.hasErrorCode(failure, ErrorCode.UNSUPPORTED_REQUEST)
-                    ? CompletableFuture.completedFuture(ALL_UNTRACKED)
-                    : CompletableFuture.failedFuture(failure));
+    return requests.sendRead(
+        groupId,
+        new Call<>(
+            FrameType.GET_KEY_USAGE, target -> target.writeInt(filter.topicId()), KeyUsage::decode),
+        new KeyUsage(List.of(), List.of()));
   }
 
   private CompletableFuture<Boolean> isUsedInQueues(

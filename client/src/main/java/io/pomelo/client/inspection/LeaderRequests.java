@@ -177,12 +177,6 @@ public final class LeaderRequests {
     return sendRequest(
             groupId, new Call<>(FrameType.GET_FENCING_TOKEN, subscription, FencingToken::decode))
         .thenApply(token -> Call.withEmptyResponse(call.type(), token.appendTo(call.body())))
-        // A leader before version 0.3 has no tokens.
-        .exceptionallyCompose(
-            failure ->
-                hasErrorCode(failure, ErrorCode.UNSUPPORTED_REQUEST)
-                    ? CompletableFuture.completedFuture(call)
-                    : CompletableFuture.failedFuture(failure))
         .thenCompose(fenced -> sendRequest(groupId, fenced))
         .exceptionallyCompose(
             failure ->

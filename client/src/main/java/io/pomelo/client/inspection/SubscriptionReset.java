@@ -11,10 +11,8 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.HandoverState;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
-import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.ResetQueueRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
-import io.pomelo.protocol.inspection.SubscriptionStatus;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
@@ -30,8 +28,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -91,13 +87,7 @@ public final class SubscriptionReset {
                                   < Objects.requireNonNull(states.get(queue.index()))
                                       .handoverOffset())
                       .toList();
-              return checkKeyReplays(Set.copyOf(replayedQueues))
-                  .thenCompose(
-                      checked ->
-                          replayedQueues.isEmpty()
-                              ? changeQueues()
-                              : checkSuspension()
-                                  .thenCompose(supported -> resetSuspended(replayedQueues)));
+              return replayedQueues.isEmpty() ? changeQueues() : resetSuspended(replayedQueues);
             });
   }
 
@@ -112,87 +102,6 @@ public final class SubscriptionReset {
                 .loadView()
                 .thenAccept(this::removeMissingQueues)
                 .thenCompose(removed -> changeQueues()));
-  }
-
-  /** Fails if a broker group that cannot suspend the subscription has members. */
-  private CompletableFuture<Void> checkSuspension() {
-    return LeaderRequests.runForEach(
-        topic.listGroupIds(),
-        groupId -> checkBelowVersion3(groupId, () -> checkNoMembers(groupId)));
-  }
-
-  private CompletableFuture<Void> checkNoMembers(int groupId) {
-    return requests
-        .readAllPages(
-            groupId,
-            FrameType.LIST_SUBSCRIPTIONS,
-            cursor -> new ListSubscriptionsRequest(subscription.consumerGroup(), cursor),
-            SubscriptionStatus::decode)
-        .thenAccept(
-            statuses -> {
-              if (statuses.stream()
-                  .anyMatch(
-                      status -> status.topicId() == topic.topicId() && status.memberCount() > 0)) {
-                throw new PomeloException(
-                    ErrorCode.UNSUPPORTED_REQUEST,
-                    "this reset replays a sealed queue of topic '%s', and broker group %d needs format version 3 to keep running consumers in order, so the progress is unchanged; finish the upgrade, or stop the consumers"
-                        .formatted(topic.name(), groupId));
-              }
-            });
-  }
-
-  private CompletableFuture<Void> checkBelowVersion3(
-      int groupId, Supplier<CompletableFuture<Void>> check) {
-    return recoverBelowVersion3(
-        AssignmentSuspension.checkSupport(requests, subscription, groupId), check);
-  }
-
-  private static <T> CompletableFuture<T> recoverBelowVersion3(
-      CompletableFuture<T> request, Supplier<CompletableFuture<T>> fallback) {
-    return request.exceptionallyCompose(
-        failure ->
-            LeaderRequests.hasErrorCode(failure, ErrorCode.UNSUPPORTED_REQUEST)
-                ? fallback.get()
-                : CompletableFuture.failedFuture(failure));
-  }
-
-  /** Fails if a successor may have to replay single keys, and its broker group cannot. */
-  private CompletableFuture<Void> checkKeyReplays(Set<QueueMetadata> replayedQueues) {
-    Predicate<QueueMetadata> hasPendingKeys =
-        queue -> replayedQueues.contains(queue) || !getPendingKeys(queue).isEmpty();
-    Map<Integer, Map<Integer, Long>> offsetsByGroupId =
-        offsetsByQueue.keySet().stream()
-            .filter(queue -> getOffset(queue) > 0)
-            .filter(queue -> topic.listPredecessors(queue).stream().anyMatch(hasPendingKeys))
-            .collect(
-                Collectors.groupingBy(
-                    QueueMetadata::groupId,
-                    Collectors.toMap(QueueMetadata::queueId, this::getOffset)));
-    return LeaderRequests.runForEach(
-        List.copyOf(offsetsByGroupId.entrySet()),
-        group ->
-            checkBelowVersion3(
-                group.getKey(), () -> checkFullReplay(group.getKey(), group.getValue())));
-  }
-
-  /** Fails unless {@code offsetsByQueueId} skip no retained message. */
-  private CompletableFuture<Void> checkFullReplay(
-      int groupId, Map<Integer, Long> offsetsByQueueId) {
-    return requests
-        .describeQueues(groupId, topic, subscription.consumerGroup())
-        .thenAccept(
-            queues -> {
-              if (queues.stream()
-                  .anyMatch(
-                      queue ->
-                          offsetsByQueueId.getOrDefault(queue.queueId(), 0L)
-                              > queue.startOffset())) {
-                throw new PomeloException(
-                    ErrorCode.UNSUPPORTED_REQUEST,
-                    "a sealed queue of topic '%s' would still deliver keys whose later messages this reset skips, and broker group %d needs format version 3 to keep those, so the progress is unchanged; finish the upgrade, decide the transactions that were open at the seal, or select only open queues with --queue"
-                        .formatted(topic.name(), groupId));
-              }
-            });
   }
 
   /**
@@ -322,14 +231,12 @@ public final class SubscriptionReset {
     if (keys == null || keys.isEmpty()) {
       return CompletableFuture.completedFuture(keys == null ? 0 : getOffset(queue));
     }
-    return recoverBelowVersion3(
-        requests.sendRequest(
-            queue.groupId(),
-            new Call<>(
-                FrameType.RESET_QUEUE,
-                createQueueReset(queue, keys, /* isDryRun= */ true),
-                Wire::readVarLong)),
-        () -> CompletableFuture.completedFuture(0L));
+    return requests.sendRequest(
+        queue.groupId(),
+        new Call<>(
+            FrameType.RESET_QUEUE,
+            createQueueReset(queue, keys, /* isDryRun= */ true),
+            Wire::readVarLong));
   }
 
   /** Predecessors go first, so that the owner of a successor finds them unfinished again. */
@@ -405,12 +312,7 @@ public final class SubscriptionReset {
     ResetQueueRequest request =
         createQueueReset(
             queue, Objects.requireNonNull(findReplayedKeys(queue)), /* isDryRun= */ false);
-    // Below format version 3, checkKeyReplays has found that the plan replays all keys.
-    return recoverBelowVersion3(
-        requests
-            .sendFenced(queue.groupId(), subscription, FrameType.RESET_QUEUE, request)
-            .thenAccept(response -> {}),
-        () -> setOffsets(List.of(Map.entry(queue, 0L))));
+    return requests.sendFenced(queue.groupId(), subscription, FrameType.RESET_QUEUE, request);
   }
 
   private ResetQueueRequest createQueueReset(

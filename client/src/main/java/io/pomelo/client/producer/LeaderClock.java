@@ -2,21 +2,17 @@ package io.pomelo.client.producer;
 
 import io.pomelo.client.cluster.Call;
 import io.pomelo.protocol.Encodable;
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.producer.ClockReading;
 import io.pomelo.protocol.producer.LeaderTime;
 import io.pomelo.protocol.producer.SendAttempt;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One reading of a leader's clock, which translates deadlines for that leader. The leader took it
  * before it was received, so a translated deadline is early, and the wall clocks need not agree.
- *
- * @param reading null if the leader's release does not check deadlines
  */
-record LeaderClock(int nodeId, @Nullable ClockReading reading, long receivedAtNanos) {
+record LeaderClock(int nodeId, ClockReading reading, long receivedAtNanos) {
   static final Call<ClockReading> READ_CALL =
       new Call<>(FrameType.READ_CLOCK, Encodable.EMPTY, ClockReading::decode);
 
@@ -31,15 +27,12 @@ record LeaderClock(int nodeId, @Nullable ClockReading reading, long receivedAtNa
 
   /** Returns a form of the PRODUCE call that the leader refuses once {@code batch} has expired. */
   <T> Call<T> addDeadline(Call<T> produce, Batch batch) {
-    if (reading == null) {
-      return produce;
-    }
+
     LeaderTime time = reading.time();
     boolean hasAttempts =
-        reading.groupFormatVersion() >= FormatVersion.V3
-            && batch.getSends().stream()
-                .map(PendingSend::getAttempt)
-                .anyMatch(attempt -> attempt.callId() != null || attempt.timing() != null);
+        batch.getSends().stream()
+            .map(PendingSend::getAttempt)
+            .anyMatch(attempt -> attempt.callId() != null || attempt.timing() != null);
     LeaderTime deadline =
         new LeaderTime(
             time.clockId(),

@@ -17,7 +17,6 @@ import io.pomelo.protocol.Units;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.producer.BatchLimit;
-import io.pomelo.protocol.producer.ClockReading;
 import io.pomelo.protocol.producer.CloseSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionResponse;
@@ -310,18 +309,10 @@ final class ProducerSession {
     int leaderId = leader.getLeaderId();
     sendRequest(
         LeaderClock.READ_CALL,
-        reading -> setLeaderClock(leaderId, reading),
-        failure -> {
-          if (failure.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST) {
-            setLeaderClock(leaderId, null);
-          } else {
-            requestRetry(failure);
-          }
-        });
-  }
-
-  private void setLeaderClock(int leaderId, @Nullable ClockReading reading) {
-    leaderClock = new LeaderClock(leaderId, reading, runtime.getClock().getMonotonicNanos());
+        reading ->
+            leaderClock =
+                new LeaderClock(leaderId, reading, runtime.getClock().getMonotonicNanos()),
+        this::requestRetry);
   }
 
   private SequencedBatch assignSequence(Batch batch) {

@@ -10,7 +10,6 @@ import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,13 +32,10 @@ public final class TopicNamespaces {
   /** The clients of all namespaces send their traces there. */
   private static final String SYSTEM_TOPIC_PREFIX = "RMQ_SYS_";
 
-  private static final Duration UPGRADE_CHECK_INTERVAL = Duration.ofSeconds(5);
-
   private record Claim(String topic, String namespace) {}
 
   private final Gateway gateway;
   private final Map<Claim, List<CompletableFuture<Boolean>>> waitersByClaim = new HashMap<>();
-  private boolean isAwaitingUpgrade;
 
   public TopicNamespaces(Gateway gateway) {
     this.gateway = gateway;
@@ -92,7 +88,7 @@ public final class TopicNamespaces {
     CompletableFuture<Boolean> waiter = new CompletableFuture<>();
     if (waitersByClaim.containsKey(claim)) {
       waitersByClaim.get(claim).add(waiter);
-    } else if (findOwner(topic) != null || isAwaitingUpgrade || !mayClaim(principal, topic)) {
+    } else if (findOwner(topic) != null || !mayClaim(principal, topic)) {
       waiter.complete(true);
     } else {
       waitersByClaim.put(claim, new ArrayList<>(List.of(waiter)));
@@ -134,15 +130,7 @@ public final class TopicNamespaces {
                             id ->
                                 AlterTopicRequest.ofMissingAttributes(
                                     id, claim.topic(), Map.of(ATTRIBUTE, claim.namespace())))
-                        .thenRun(() -> deferClaimsIfIgnored(claim)));
-  }
-
-  /** A cluster with a group of format version 1 stores no attributes. */
-  private void deferClaimsIfIgnored(Claim claim) {
-    if (findOwner(claim.topic()) == null) {
-      isAwaitingUpgrade = true;
-      gateway.getRuntime().schedule(UPGRADE_CHECK_INTERVAL, () -> isAwaitingUpgrade = false);
-    }
+                        .thenRun(() -> {}));
   }
 
   private void completeWaiters(Claim claim, @Nullable Throwable failure) {

@@ -3,7 +3,6 @@ package io.pomelo.controller.metadata;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.frame.ErrorResponse;
@@ -23,7 +22,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,8 +76,7 @@ public final class MetadataRecovery {
   /** Returns whether a change could reuse a version that some group has with other content. */
   public boolean isPending() {
     return log.getRestoreGeneration()
-            > RestoreGeneration.getGeneration(catalog.getMetadata().getVersion())
-        && log.getFormatVersion() >= FormatVersion.V2;
+        > RestoreGeneration.getGeneration(catalog.getMetadata().getVersion());
   }
 
   /**
@@ -110,8 +107,7 @@ public final class MetadataRecovery {
    * awaited groups. The caller proposes their removal next. Throws if that would be refused.
    */
   public void finishWithoutGroups(List<Integer> groupIds) {
-    boolean isSupported = log.getFormatVersion() >= FormatVersion.V3;
-    if (isSupported && !groupIds.isEmpty() && groupIds.stream().allMatch(catalog::isGroupRemoved)) {
+    if (!groupIds.isEmpty() && groupIds.stream().allMatch(catalog::isGroupRemoved)) {
       // The request is a repetition, which apply answers.
       return;
     }
@@ -131,18 +127,7 @@ public final class MetadataRecovery {
               .formatted(listAwaitedGroupIds(), groupIds));
     }
     catalog.checkAbandonment(groupIds);
-    if (!isSupported) {
-      // Members in these groups will never report a version. A retry finds the raised one.
-      log.negotiateVersionWithout(
-          plannedTopology.nodes().stream()
-              .filter(node -> groupIds.contains(node.groupId()))
-              .map(NodeMetadata::nodeId)
-              .collect(Collectors.toSet()));
-      throw new PomeloException(
-          ErrorCode.METADATA_STALE,
-          "abandoning groups needs format version 3 in the controller; start and upgrade its members outside groups "
-              + groupIds);
-    }
+
     proposeNewVersion(plannedTopology);
   }
 
@@ -169,7 +154,7 @@ public final class MetadataRecovery {
   /** {@code topology} is the newest that the node has from any source. */
   public void poll(NodeRequestSender sender, Topology topology) {
     plannedTopology = topology;
-    if (log.getFormatVersion() < FormatVersion.V2 || isProposalPending()) {
+    if (isProposalPending()) {
       return;
     }
     if (!isPending() || listAwaitedGroupIds().isEmpty()) {

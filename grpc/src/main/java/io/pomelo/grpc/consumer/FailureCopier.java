@@ -9,8 +9,6 @@ import io.pomelo.client.consumer.origin.RocketMqCopies;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
-import io.pomelo.connector.producer.CopyProducers;
-import io.pomelo.grpc.session.UpgradeStatus;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.record.MessageRecord;
 import java.util.Map;
@@ -37,19 +35,15 @@ final class FailureCopier {
   private static final double PASS_DELAY_FACTOR = 1.2;
   private static final long MAX_PASS_DELAY_MS = TimeUnit.MINUTES.toMillis(1);
 
-  private final UpgradeStatus upgrade;
   private final RetryQueues retryQueues;
   private final Gateway gateway;
   private final Producer producer;
-  private final CopyProducers copyProducers;
   private long nextLogNanos;
 
-  FailureCopier(Gateway gateway, Producer producer, UpgradeStatus upgrade) {
-    this.upgrade = upgrade;
+  FailureCopier(Gateway gateway, Producer producer) {
     retryQueues = new RetryQueues(gateway);
     this.gateway = gateway;
     this.producer = producer;
-    copyProducers = new CopyProducers(gateway.getCluster());
     nextLogNanos = gateway.getMonotonicNanos();
   }
 
@@ -101,7 +95,8 @@ final class FailureCopier {
       Offer offer, String targetTopic, Function<ReceivedMessage, Message> copyFactory) {
     return gateway
         .createMissingTopic(targetTopic, 1)
-        .thenCompose(_ -> offer.copyMessage(received -> sendCopy(copyFactory.apply(received))))
+        .thenCompose(
+            _ -> offer.copyMessage(received -> producer.sendAsync(copyFactory.apply(received))))
         .whenComplete(
             (_, failure) -> {
               if (failure != null && gateway.getMonotonicNanos() - nextLogNanos >= 0) {
@@ -113,14 +108,6 @@ final class FailureCopier {
                     failure.getMessage());
               }
             });
-  }
-
-  private CompletableFuture<?> sendCopy(Message copy) {
-    return copyProducers
-        .findSeparateProducer(copy)
-        .map(Producer.class::cast)
-        .orElse(producer)
-        .sendAsync(copy);
   }
 
   private static RocketMqMessage createCopy(
@@ -140,20 +127,18 @@ final class FailureCopier {
     if (originTopic != null) {
       properties.put(OriginTopic.PROPERTY, originTopic.formatProperty());
     }
-    // A node of release 0.2.0 cannot route a retry that has the origin of another topic.
-    if (upgrade.isKnownComplete()) {
-      properties.putAll(
-          new MessageOrigin(
-                  copy.getProperty(MessageProperties.RETRY_TOPIC),
-                  received.getMessageId(),
-                  received.getCreatedAtMs(),
-                  received.getDeliverAtMs(),
-                  copy.getEnvelope().reconsumeCount(),
-                  "")
-              .addToProperties(Map.of()));
-      if (properties.containsKey(RocketMqCopies.KEY)) {
-        properties.put(MessageOrigin.KEY, properties.remove(RocketMqCopies.KEY));
-      }
+
+    properties.putAll(
+        new MessageOrigin(
+                copy.getProperty(MessageProperties.RETRY_TOPIC),
+                received.getMessageId(),
+                received.getCreatedAtMs(),
+                received.getDeliverAtMs(),
+                copy.getEnvelope().reconsumeCount(),
+                "")
+            .addToProperties(Map.of()));
+    if (properties.containsKey(RocketMqCopies.KEY)) {
+      properties.put(MessageOrigin.KEY, properties.remove(RocketMqCopies.KEY));
     }
     return copy.toBuilder(
             targetTopic,

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Sends a {@link PeerRequest} once. A node of release 0.2.0 refuses it. */
+/** Sends a {@link PeerRequest} once. */
 final class PeerNodes {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 

@@ -8,7 +8,6 @@ import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.settings.FilterExpression;
-import io.pomelo.grpc.session.UpgradeStatus;
 import io.pomelo.grpc.transport.CallException;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Limits;
@@ -30,15 +29,12 @@ public final class TopicConsumers {
 
   private final ConsumerEnvironment environment;
   private final Gateway gateway;
-  private final UpgradeStatus upgrade;
   private final PeriodicTask timeoutCheck;
   private final Map<SubscriptionName, TopicConsumer> consumers = new HashMap<>();
   private long nextAnnouncementNanos;
   private boolean isStopping;
 
-  public TopicConsumers(
-      Gateway gateway, Producer producer, UpgradeStatus upgrade, long bufferBytes) {
-    this.upgrade = upgrade;
+  public TopicConsumers(Gateway gateway, Producer producer, long bufferBytes) {
     this.gateway = gateway;
     nextAnnouncementNanos = gateway.getMonotonicNanos();
     PeerNodes peers = new PeerNodes(gateway);
@@ -50,7 +46,7 @@ public final class TopicConsumers {
             new BodyLoader(gateway.getRuntime(), bufferBytes),
             peers,
             new AttemptCounts(gateway.getRuntime(), peers),
-            new FailureCopier(gateway, producer, upgrade));
+            new FailureCopier(gateway, producer));
     timeoutCheck =
         new PeriodicTask(gateway.getRuntime(), TIMEOUT_CHECK_INTERVAL, this::checkTimeouts);
   }
@@ -132,8 +128,7 @@ public final class TopicConsumers {
         consumers.size() + 1L,
         environment.budget().getMaxMemberCount(),
         "subscriptions");
-    // The form of the first retry copy depends on the answer.
-    var _ = upgrade.loadIsComplete();
+
     return new TopicConsumer(environment, name, filter, this::routeOffer);
   }
 

@@ -1,13 +1,17 @@
 package io.pomelo.grpc.session;
 
+import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.grpc.transport.GrpcConnection;
 import io.pomelo.grpc.transport.GrpcConnections;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.protocol.node.NodeStatusRequest;
 import io.pomelo.protocol.node.ReplicaSummary;
 import java.time.Duration;
 import java.util.HashSet;
@@ -20,6 +24,8 @@ import java.util.Set;
  * backoff.
  */
 public final class IsolationMonitor {
+  private static final Call<NodeStatus> STATUS_QUERY =
+      new Call<>(FrameType.GET_NODE_STATUS, new NodeStatusRequest(false), NodeStatus::decode);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -109,7 +115,7 @@ public final class IsolationMonitor {
         .getConnections()
         .sendRequest(
             node.nodeId(),
-            UpgradeStatus.STATUS_QUERY,
+            STATUS_QUERY,
             PROBE_TIMEOUT,
             Callback.of(
                 status -> {

@@ -40,22 +40,14 @@ public final class TelemetryService {
 
   private static final int MAX_SETTINGS_BYTES = 256 << 10;
 
-  /** No budget covers a retained request. A client with a larger one repeats it every 5 minutes. */
-  private static final int MAX_RETAINED_SETTINGS_BYTES = 4 << 10;
-
   private static final Duration STREAM_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final Gateway gateway;
   private final ProducerListener producers;
-  private final UpgradeStatus upgrade;
   private final Map<GrpcCall<TelemetryCommand>, GrpcClient> clientsByStream = new HashMap<>();
   private final PeriodicTask streamCheck;
 
-  /** The requests whose answer changes once the upgrade is known to be complete. */
-  private final Map<GrpcCall<TelemetryCommand>, Settings> provisionalRequests = new HashMap<>();
-
-  public TelemetryService(Gateway gateway, ProducerListener producers, UpgradeStatus upgrade) {
-    this.upgrade = upgrade;
+  public TelemetryService(Gateway gateway, ProducerListener producers) {
     this.gateway = gateway;
     this.producers = producers;
     streamCheck = new PeriodicTask(gateway.getRuntime(), STREAM_CHECK_INTERVAL, this::checkStreams);
@@ -85,14 +77,7 @@ public final class TelemetryService {
 
   private boolean checkStreams() {
     closeAbandonedStreams();
-    if (!provisionalRequests.isEmpty() && upgrade.isKnownComplete()) {
-      ClusterMetadata metadata = gateway.getCluster().getMetadataCache().getMetadata();
-      Map.copyOf(provisionalRequests)
-          .forEach(
-              (stream, request) ->
-                  sendConsumerSettings(
-                      stream, request, readGroupSettings(metadata, request), true));
-    }
+
     return !clientsByStream.isEmpty();
   }
 
@@ -123,7 +108,7 @@ public final class TelemetryService {
       stream.setEndListener(
           () -> {
             clientsByStream.remove(stream);
-            provisionalRequests.remove(stream);
+
             producers.removeProducer(stream);
           });
     }
@@ -147,34 +132,16 @@ public final class TelemetryService {
     return stream
         .retryUntilDeadline(gateway::loadLatestMetadata)
         .thenApply(metadata -> readGroupSettings(metadata, settings))
-        .thenCompose(
-            group ->
-                (isFifoPush(settings, group)
-                        ? upgrade.loadIsComplete()
-                        : CompletableFuture.completedFuture(false))
-                    .thenAccept(
-                        isUpgraded -> sendConsumerSettings(stream, settings, group, isUpgraded)));
+        .thenAccept(group -> sendConsumerSettings(stream, settings, group));
   }
 
   /**
-   * A push consumer keeps the FIFO mode that it has learned from release 0.2.0. It gets one
-   * attempt, so that it reports each failure instead of retrying a message that it may no longer
-   * hold. A node of release 0.2.0 would dead-letter that message.
+   * A FIFO push consumer gets one attempt, so that it reports each failure instead of retrying a
+   * message that it may no longer hold.
    */
-  private void sendConsumerSettings(
-      GrpcCall<TelemetryCommand> stream,
-      Settings request,
-      GroupSettings group,
-      boolean isUpgraded) {
-    boolean isFifoPush = isFifoPush(request, group);
-    provisionalRequests.remove(stream);
-    if (isFifoPush
-        && !isUpgraded
-        && !stream.hasEnded()
-        && request.getSerializedSize() <= MAX_RETAINED_SETTINGS_BYTES) {
-      provisionalRequests.put(stream, request);
-    }
-    int maxAttempts = isFifoPush && isUpgraded ? 1 : group.maxAttempts();
+  private static void sendConsumerSettings(
+      GrpcCall<TelemetryCommand> stream, Settings request, GroupSettings group) {
+    int maxAttempts = isFifoPush(request, group) ? 1 : group.maxAttempts();
     sendSettings(stream, ClientSettings.createForConsumer(request, group, maxAttempts));
   }
 

@@ -17,8 +17,8 @@ import java.util.Optional;
 public record NodeHealth(
     NodeStatus status, List<HealthIssue> issues, List<MetricSample> metrics, String zone)
     implements Encodable {
-  private static final HealthCause LAST_V1_CAUSE = HealthCause.TRANSACTION_UNRESOLVED;
-  private static final Metric LAST_V1_METRIC = Metric.DISK_CAPACITY_BYTES;
+  private static final HealthCause LAST_V3_CAUSE = HealthCause.ZONE_NOT_REDUNDANT;
+  private static final Metric LAST_V3_METRIC = Metric.CERTIFICATE_VALIDITY_SECONDS;
   private static final long MAX_READY_LAG_BYTES = 64L << 20;
 
   public static NodeHealth decode(ByteBuf source) {
@@ -37,19 +37,13 @@ public record NodeHealth(
    * an unknown cause or metric.
    */
   public NodeHealth restrictToVersion(int formatVersion) {
-    if (formatVersion >= FormatVersion.V2) {
+    if (formatVersion >= FormatVersion.V4) {
       return this;
     }
     return new NodeHealth(
         status,
-        issues.stream()
-            .map(
-                issue ->
-                    issue.cause().compareTo(LAST_V1_CAUSE) <= 0
-                        ? issue
-                        : new HealthIssue(HealthCause.DATA_DAMAGED, issue.message()))
-            .toList(),
-        metrics.stream().filter(sample -> sample.metric().compareTo(LAST_V1_METRIC) <= 0).toList(),
+        issues.stream().filter(issue -> issue.cause().compareTo(LAST_V3_CAUSE) <= 0).toList(),
+        metrics.stream().filter(sample -> sample.metric().compareTo(LAST_V3_METRIC) <= 0).toList(),
         zone);
   }
 

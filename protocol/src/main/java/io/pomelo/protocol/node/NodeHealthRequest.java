@@ -16,11 +16,6 @@ public record NodeHealthRequest(int formatVersion) implements Encodable {
     return new NodeHealthRequest(Wire.readVarInt(source));
   }
 
-  /** Also accepts the empty body of release 0.1.0. */
-  public static NodeHealthRequest decodeOptional(ByteBuf source) {
-    return source.isReadable() ? decode(source) : new NodeHealthRequest(FormatVersion.V1);
-  }
-
   @Override
   public void encode(ByteBuf target) {
     Wire.writeVarInt(target, formatVersion);

@@ -2,12 +2,11 @@ package io.pomelo.protocol.producer;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
-import io.pomelo.protocol.FormatVersion;
 
-/** The response to READ_CLOCK. Release 0.2.0 neither sends nor reads {@code groupFormatVersion}. */
+/** The response to READ_CLOCK. */
 public record ClockReading(LeaderTime time, int groupFormatVersion) implements Encodable {
   public static ClockReading decode(ByteBuf source) {
-    return new ClockReading(LeaderTime.decode(source), FormatVersion.readOptional(source));
+    return new ClockReading(LeaderTime.decode(source), source.readUnsignedByte());
   }
 
   @Override

@@ -44,25 +44,18 @@ class NodeMessagesTest {
   }
 
   @Test
-  void healthForAnEmptyRequestHasOnlyTheCausesAndMetricsOfTheFirstRelease() {
+  void healthForAReaderOfVersion3HasOnlyTheCausesAndMetricsThatItDecodes() {
     NodeHealth health =
         new NodeHealth(
             createMinimalStatus(),
-            List.of(
-                new HealthIssue(HealthCause.LOG_DIVERGED, "term 3"),
-                new HealthIssue(HealthCause.CLOCK_SKEW, "2 s")),
+            Stream.of(HealthCause.values()).map(cause -> new HealthIssue(cause, "text")).toList(),
             Stream.of(Metric.values()).map(metric -> MetricSample.ofCount(metric, 1)).toList(),
             "zone-a");
 
-    NodeHealth restricted =
-        health.restrictToVersion(
-            NodeHealthRequest.decodeOptional(Unpooled.EMPTY_BUFFER).formatVersion());
+    NodeHealth restricted = health.restrictToVersion(FormatVersion.V3);
 
-    assertThat(restricted.issues())
-        .containsExactly(
-            new HealthIssue(HealthCause.DATA_DAMAGED, "term 3"),
-            new HealthIssue(HealthCause.CLOCK_SKEW, "2 s"));
-    assertThat(restricted.metrics()).isEqualTo(health.metrics().subList(0, 24));
+    assertThat(restricted.issues()).isEqualTo(health.issues().subList(0, 16));
+    assertThat(restricted.metrics()).isEqualTo(health.metrics().subList(0, 30));
     assertThat(health.restrictToVersion(FormatVersion.CURRENT)).isEqualTo(health);
   }
 

@@ -85,6 +85,11 @@ public record ReplicaOptions(
         maxFormatVersion);
   }
 
+  /** Is lower than usual only in a test that writes the data of an older version. */
+  public int getMinServingVersion() {
+    return Math.min(maxFormatVersion, FormatVersion.MIN_SERVING);
+  }
+
   public ReplicaOptions withMaxFormatVersion(int version) {
     return new ReplicaOptions(
         log,

@@ -21,8 +21,7 @@ public record CheckpointPage(CheckpointDescription content, boolean hasMoreFiles
   }
 
   public static CheckpointPage decode(ByteBuf source) {
-    return new CheckpointPage(
-        CheckpointDescription.decode(source), source.isReadable() && source.readBoolean());
+    return new CheckpointPage(CheckpointDescription.decode(source), source.readBoolean());
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.pomelo.raft.export;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Wire;
 import io.pomelo.storage.log.LogPoint;
 
@@ -15,7 +14,7 @@ import io.pomelo.storage.log.LogPoint;
  * @param missingCommit describes a witnessed commit that the log lacks; empty if there is none
  * @param isImported whether a restore has appended the last entry, which then follows {@code
  *     recent}
- * @param formatVersion as of the last applied command; 1 if the node does not report it
+ * @param formatVersion as of the last applied command
  */
 public record LogDescription(
     LogPoint start,
@@ -35,8 +34,8 @@ public record LogDescription(
         source.readLong(),
         source.readBoolean(),
         Wire.readString(source),
-        source.isReadable() && source.readBoolean(),
-        source.isReadable() ? source.readInt() : FormatVersion.V1);
+        source.readBoolean(),
+        source.readInt());
   }
 
   /** Returns the end of the entries that a leader has written. */

@@ -1,7 +1,6 @@
 package io.pomelo.raft.machine;
 
 import io.netty.buffer.ByteBuf;
-import java.util.Set;
 
 /** A replica, as its state machine sees it. */
 public interface ReplicatedLog {
@@ -39,12 +38,6 @@ public interface ReplicatedLog {
    * apply may depend on it. A command may be applied at a higher version than it was proposed at.
    */
   int getFormatVersion();
-
-  /**
-   * On the leader, proposes the highest format version of the members without waiting for those of
-   * {@code abandonedNodeIds} that are down. It does nothing while another member is down.
-   */
-  default void negotiateVersionWithout(Set<Integer> abandonedNodeIds) {}
 
   /** Reports the application messages in a proposal, by whose rate the leader paces its commits. */
   default void recordProposedMessages(int messageCount) {}

@@ -92,13 +92,8 @@ public final class Leader implements RoleState {
   public void recordAppliedPosition(long appliedPosition) {
     pacingInterval.recordAppliedPosition(appliedPosition, readMonotonicNanos());
     if (appliedPosition >= firstEntryEndPosition) {
-      versionNegotiation.poll(Set.of());
+      versionNegotiation.poll();
     }
-  }
-
-  /** The caller has checked {@link #isReady}. */
-  public void negotiateVersionWithout(Set<Integer> abandonedNodeIds) {
-    versionNegotiation.poll(abandonedNodeIds);
   }
 
   /** Returns whether the state machine may begin to serve requests as the leader. */

@@ -9,18 +9,24 @@ import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.storage.log.CommitLog;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Raises the group's format version to the highest one that every member reports to a leader. */
+/**
+ * Raises the group's format version to the highest one that every member reports to a leader. A
+ * leader serves only from {@link FormatVersion#MIN_SERVING}, so that step waits for no silent
+ * member. Such a member stops with an error if it returns with an older release.
+ */
 final class VersionNegotiation {
   private static final Logger LOGGER = LoggerFactory.getLogger(VersionNegotiation.class);
 
   private final ReplicaContext context;
   private final GroupView group;
   private final Leader leader;
-  private final boolean isRestoredGroup;
+  private final int minServingVersion;
+
+  /** Until this time, a silent member keeps the group below {@link #minServingVersion}. */
+  private final long silenceDeadlineMs;
 
   /**
    * Until this time, a new or restored group waits for its members' reports before it serves
@@ -41,24 +47,23 @@ final class VersionNegotiation {
     this.context = context;
     this.group = group;
     this.leader = leader;
-    isRestoredGroup = RestoreGeneration.getGeneration(persistentState.getTerm()) > 0;
+    minServingVersion = context.options().getMinServingVersion();
+    silenceDeadlineMs = context.getTimeMs() + RaftTimeouts.MIN_ELECTION_MS;
     reportDeadlineMs =
         log.getEndPosition() == 0 || RestoreGeneration.isFirstValue(persistentState.getTerm())
-            ? context.getTimeMs() + RaftTimeouts.MIN_ELECTION_MS
+            ? silenceDeadlineMs
             : 0;
   }
 
   /** Returns whether the version is as high as it will be without a change of the members. */
   boolean isSettled(long appliedPosition) {
-    return context.getTimeMs() >= reportDeadlineMs && appliedPosition > proposalPosition;
+    return group.getFormatVersion() >= minServingVersion
+        && context.getTimeMs() >= reportDeadlineMs
+        && appliedPosition > proposalPosition;
   }
 
-  /**
-   * The caller has applied all earlier terms, so the node's version is the log's latest.
-   *
-   * @param abandonedNodeIds members that need no report, although a current one still counts
-   */
-  void poll(Set<Integer> abandonedNodeIds) {
+  /** The caller has applied all earlier terms, so the node's version is the log's latest. */
+  void poll() {
     int groupVersion = Math.max(group.getFormatVersion(), proposedVersion);
     int commonVersion = context.options().maxFormatVersion();
     if (groupVersion < commonVersion) {
@@ -68,12 +73,9 @@ final class VersionNegotiation {
         if (progress != null
             && context.getTimeMs() - progress.getResponseTimeMs() <= RaftTimeouts.MAX_ELECTION_MS) {
           commonVersion = Math.min(commonVersion, progress.getMaxFormatVersion());
-        } else if (isRestoredGroup
-            && groupVersion < FormatVersion.V2
-            && group.getMembership().learnerIds().contains(peerId)) {
-          // A promotion has given up that node, and only version 2 resets clients and ids.
-          commonVersion = Math.min(commonVersion, FormatVersion.V2);
-        } else if (!abandonedNodeIds.contains(peerId)) {
+        } else if (groupVersion < minServingVersion && context.getTimeMs() >= silenceDeadlineMs) {
+          commonVersion = Math.min(commonVersion, minServingVersion);
+        } else {
           return;
         }
       }

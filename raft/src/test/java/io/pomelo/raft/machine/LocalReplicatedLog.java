@@ -7,7 +7,6 @@ import io.pomelo.protocol.FormatVersion;
 import io.pomelo.storage.log.CachedRange;
 import java.util.ArrayDeque;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** A log without peers or disk, whose commands commit when a test says so. */
@@ -23,7 +22,6 @@ public final class LocalReplicatedLog implements ReplicatedLog {
   private long endPosition = FIRST_POSITION;
   private long appliedPosition = FIRST_POSITION;
   private int formatVersion = FormatVersion.CURRENT;
-  private Set<Integer> abandonedNodeIds = Set.of();
   private long restoreGeneration;
   private boolean leader;
   private boolean leaderContact = true;
@@ -201,16 +199,6 @@ public final class LocalReplicatedLog implements ReplicatedLog {
   @Override
   public int getFormatVersion() {
     return formatVersion;
-  }
-
-  @Override
-  public void negotiateVersionWithout(Set<Integer> abandonedNodeIds) {
-    this.abandonedNodeIds = abandonedNodeIds;
-  }
-
-  /** Returns the argument of the last {@link #negotiateVersionWithout}. */
-  public Set<Integer> getAbandonedNodeIds() {
-    return abandonedNodeIds;
   }
 
   /** Sets the version of the state that a machine is about to be created from. */

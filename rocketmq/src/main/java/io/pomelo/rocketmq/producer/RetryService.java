@@ -12,7 +12,6 @@ import io.pomelo.connector.cluster.RetryTopicWait;
 import io.pomelo.connector.message.DueTimes;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
-import io.pomelo.connector.producer.CopyProducers;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
@@ -55,7 +54,6 @@ final class RetryService {
   private final Gateway gateway;
   private final MessageReader reader;
   private final BatchingProducer producer;
-  private final CopyProducers copyProducers;
   private final SendScheduler scheduler;
 
   RetryService(
@@ -64,7 +62,6 @@ final class RetryService {
     this.gateway = gateway;
     this.reader = reader;
     this.producer = producer;
-    copyProducers = new CopyProducers(gateway.getCluster());
   }
 
   CompletableFuture<RemotingResponse> handleSendBack(RemotingRequest request) {
@@ -194,11 +191,6 @@ final class RetryService {
             .build();
     return gateway
         .createMissingTopic(message.getTopic(), 1)
-        .thenCompose(
-            _ ->
-                copyProducers
-                    .findSeparateProducer(message)
-                    .orElse(producer)
-                    .sendBefore(message, deadline));
+        .thenCompose(_ -> producer.sendBefore(message, deadline));
   }
 }

@@ -132,7 +132,7 @@ final class SharedFilters {
     if (!(failure.getCause() instanceof RequestException refusal) || refusal.isRetryable()) {
       return null;
     }
-    if (refusal.getErrorCode() != ErrorCode.UNSUPPORTED_REQUEST && !hasLoggedRefusal) {
+    if (!hasLoggedRefusal) {
       hasLoggedRefusal = true;
       LOGGER.warn(
           "Cannot replicate the filters of RocketMQ consumer group '{}': {}",

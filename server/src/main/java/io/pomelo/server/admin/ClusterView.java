@@ -35,6 +35,13 @@ public record ClusterView(
   /** Stands for the controller wherever a group id is expected. */
   public static final int CONTROLLER = -1;
 
+  /** Throws if a node's release is too old for this one. */
+  public ClusterView {
+    reports.forEach(
+        (nodeId, report) ->
+            report.status().version().checkSupport(nodeId, FormatVersion.MIN_SERVING));
+  }
+
   /** Queries every node of the cluster that one of {@code servers} belongs to. */
   public static ClusterView fetchView(NodeConnector connector, Collection<HostPort> servers)
       throws IOException {
@@ -128,29 +135,13 @@ public record ClusterView(
 
   /**
    * Returns whether a member of the controller outside {@code restoredNodeIds} runs with its data.
-   * One suffices, because empty replicas elect it unanimously. Refuses the restore if that election
-   * is needed and the member's release cannot commit after it.
+   * One suffices, because empty replicas elect it unanimously.
    */
-  public boolean checkSurvivingController(List<Integer> restoredNodeIds) {
-    List<NodeMetadata> members = listMembers(CONTROLLER);
-    List<NodeMetadata> survivors =
-        members.stream()
-            .filter(member -> !restoredNodeIds.contains(member.nodeId()))
-            .filter(member -> getRole(CONTROLLER, member) != NodeRole.DOWN)
-            .filter(member -> getRole(CONTROLLER, member) != NodeRole.LEARNER)
-            .toList();
-    boolean needsUnanimity =
-        2 * survivors.size() <= members.size()
-            && members.stream().anyMatch(member -> restoredNodeIds.contains(member.nodeId()));
-    for (NodeMetadata survivor : survivors) {
-      NodeVersion version = getVersion(survivor);
-      if (needsUnanimity && version.maxFormatVersion() < FormatVersion.V3) {
-        throw NodeReplacement.newRefusal(
-            "node %d has the only running replica of the controller, which its release %s cannot lead with restored members; restart that node with this release first"
-                .formatted(survivor.nodeId(), version.release()));
-      }
-    }
-    return !survivors.isEmpty();
+  public boolean hasSurvivingController(List<Integer> restoredNodeIds) {
+    return listMembers(CONTROLLER).stream()
+        .filter(member -> !restoredNodeIds.contains(member.nodeId()))
+        .map(member -> getRole(CONTROLLER, member))
+        .anyMatch(role -> role != NodeRole.DOWN && role != NodeRole.LEARNER);
   }
 
   /** Refuses a node whose release lacks the format version of the group's leader, if it has one. */

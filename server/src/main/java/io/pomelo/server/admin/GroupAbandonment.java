@@ -1,6 +1,5 @@
 package io.pomelo.server.admin;
 
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.AbandonGroupsRequest;
 import io.pomelo.protocol.metadata.NodeMetadata;
@@ -35,10 +34,6 @@ public final class GroupAbandonment {
         throw NodeReplacement.newRefusal(
             "node %d of group %d runs at %s; recover that group, or stop the node"
                 .formatted(nodeId, node.groupId(), node.clientAddress()));
-      }
-      if (view.getVersion(node).maxFormatVersion() < FormatVersion.V3) {
-        throw NodeReplacement.newRefusal(
-            "abandoning groups needs format version 3; upgrade node " + nodeId + " first");
       }
     }
     return new GroupAbandonment(view, groupIds.stream().distinct().toList());

@@ -1,7 +1,6 @@
 package io.pomelo.server.admin;
 
 import io.netty.buffer.ByteBuf;
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.raft.config.Membership;
@@ -190,13 +189,7 @@ public final class SurvivorPromotion {
         name + " has a leader; 'pomelo cluster replace-node' replaces one lost node");
     Map<NodeMetadata, LogDescription> logs = new LinkedHashMap<>();
     for (NodeMetadata member : view.listMembers(groupId)) {
-      // At version 1, clients would keep the offsets and ids of the lost entries.
-      checkArgument(
-          !view.reports().containsKey(member.nodeId())
-              || view.getVersion(member).maxFormatVersion() >= FormatVersion.V2,
-          "a promotion needs format version 2, which node "
-              + member.nodeId()
-              + " lacks; upgrade that node first");
+
       if (view.findReplica(groupId, member).isPresent()) {
         try (RemoteReplica replica = new RemoteReplica(view, groupId, member)) {
           logs.put(member, replica.describeLog());

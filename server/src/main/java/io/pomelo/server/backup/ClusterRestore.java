@@ -159,7 +159,7 @@ public final class ClusterRestore {
     ClusterView view = fetchRunningCluster(cluster, oldPlan, selected);
     boolean isControllerIntact =
         view != null
-            && view.checkSurvivingController(selected.stream().map(NodeConfig::nodeId).toList());
+            && view.hasSurvivingController(selected.stream().map(NodeConfig::nodeId).toList());
     if (!isControllerIntact
         && otherNodes.stream()
             .noneMatch(node -> oldPlan.topology().controllerNodeIds().contains(node.nodeId()))) {

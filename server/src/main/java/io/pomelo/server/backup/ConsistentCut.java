@@ -1,6 +1,5 @@
 package io.pomelo.server.backup;
 
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.ReplicaSummary;
@@ -80,33 +79,23 @@ final class ConsistentCut {
   private final class GroupLeader {
     private final int groupId;
     private final RemoteReplica replica;
-    private final boolean supportsPause;
+
     private final long pauseId = ThreadLocalRandom.current().nextLong();
     private long position;
 
     GroupLeader(int groupId) throws IOException {
       this.groupId = groupId;
       ClusterView view = cluster.fetchCurrentGroup(groupId);
-      NodeMetadata node = view.getLeader(groupId);
-      supportsPause = view.getVersion(node).maxFormatVersion() >= FormatVersion.V3;
-      replica = new RemoteReplica(view, groupId, node);
+      replica = new RemoteReplica(view, groupId, view.getLeader(groupId));
     }
 
     void readPosition() throws IOException {
-      position =
-          supportsPause ? replica.pauseApply(pauseId, pauseTimeoutMs) : readCommitPosition(groupId);
+      position = replica.pauseApply(pauseId, pauseTimeoutMs);
     }
 
     /** Throws unless the group has acknowledged nothing since {@link #readPosition}. */
     void confirmPosition() throws IOException {
-      if (supportsPause) {
-        replica.resumeApply(pauseId);
-      } else if (readCommitPosition(groupId) != position) {
-        throw new IOException(
-            "the leader of group "
-                + groupId
-                + " lacks format version 3, so the backup of several groups is consistent only without traffic; upgrade its nodes, or stop the clients");
-      }
+      replica.resumeApply(pauseId);
     }
   }
 }

@@ -32,6 +32,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class TopologyRecoveryTest {
+  private static final NodeVersion PREVIOUS_RELEASE =
+      new NodeVersion("0.3.0", FormatVersion.V3, FormatVersion.V3);
+
   private final InProcessCluster cluster = new InProcessCluster();
 
   @AfterEach
@@ -186,12 +189,12 @@ class TopologyRecoveryTest {
   void nodeOfAnEarlierReleaseNeitherJoinsNorBecomesAVoterOfAPromotion() throws IOException {
     cluster.startCluster(1);
     ClusterView view = cluster.awaitHealth();
-    NodeStatus oldNode = downgradeStatus(view.reports().get(1).status());
+    NodeStatus oldNode = downgradeStatus(view.reports().get(1).status(), PREVIOUS_RELEASE);
     for (int groupId : List.of(0, ClusterView.CONTROLLER)) {
       InProcessCluster.awaitAssertion(
           () ->
               assertThatThrownBy(() -> cluster.fetchView(0).checkFormatSupport(groupId, oldNode))
-                  .hasMessageContaining("which release 0.2.0 of node 1 lacks"));
+                  .hasMessageContaining("which release 0.3.0 of node 1 lacks"));
     }
 
     cluster.eraseNodes(0, 1);
@@ -201,7 +204,11 @@ class TopologyRecoveryTest {
           Map<Integer, NodeHealth> reports = new HashMap<>(cluster.fetchView(2).reports());
           reports.put(
               1,
-              new NodeHealth(downgradeStatus(reports.get(1).status()), List.of(), List.of(), ""));
+              new NodeHealth(
+                  downgradeStatus(reports.get(1).status(), PREVIOUS_RELEASE),
+                  List.of(),
+                  List.of(),
+                  ""));
           ClusterView mixed = new ClusterView(view.connector(), view.plan(), reports);
           assertThatThrownBy(() -> SurvivorPromotion.preparePromotion(mixed, List.of(0), List.of()))
               .hasMessageContaining("which node 1 lacks");
@@ -209,22 +216,21 @@ class TopologyRecoveryTest {
   }
 
   @Test
-  void restoreRefusesASoleControllerSurvivorOfAnEarlierRelease() throws IOException {
-    cluster.startCluster(2);
+  void toolsRefuseAClusterWithANodeBelowFormatVersion3() throws IOException {
+    cluster.startCluster(1);
     ClusterView view = cluster.awaitHealth();
-    assertThat(view.plan().topology().controllerNodeIds()).containsExactly(0, 1, 3);
-    Map<Integer, NodeHealth> reports = new HashMap<>(view.reports());
-    reports.replaceAll(
-        (_, report) -> new NodeHealth(downgradeStatus(report.status()), List.of(), List.of(), ""));
-    ClusterView oldView = new ClusterView(view.connector(), view.plan(), reports);
+    NodeStatus status =
+        downgradeStatus(
+            view.reports().get(1).status(),
+            new NodeVersion("0.2.0", FormatVersion.V2, FormatVersion.V2));
+    Map<Integer, NodeHealth> reports = Map.of(1, new NodeHealth(status, List.of(), List.of(), ""));
 
-    assertThatThrownBy(() -> oldView.checkSurvivingController(List.of(0, 1, 2)))
-        .hasMessageContaining("node 3 has the only running replica");
-    assertThat(oldView.checkSurvivingController(List.of(3, 4, 5))).isTrue();
-    assertThat(view.checkSurvivingController(List.of(0, 1, 2))).isTrue();
+    assertThatThrownBy(() -> new ClusterView(view.connector(), view.plan(), reports))
+        .hasMessageContaining("node 1 runs release 0.2.0")
+        .hasMessageContaining("stop all nodes");
   }
 
-  private static NodeStatus downgradeStatus(NodeStatus status) {
+  private static NodeStatus downgradeStatus(NodeStatus status, NodeVersion version) {
     return new NodeStatus(
         status.node(),
         status.pid(),
@@ -236,7 +242,7 @@ class TopologyRecoveryTest {
         status.broker(),
         status.controller(),
         status.plan(),
-        new NodeVersion("0.2.0", FormatVersion.V2, FormatVersion.V2));
+        version);
   }
 
   private HostPort replaceNode(int nodeId) throws IOException {

@@ -3,7 +3,6 @@ package io.pomelo.simulation.scenario;
 import static io.pomelo.simulation.scenario.SplitTopic.NAME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.Consumer;
@@ -14,7 +13,6 @@ import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetPlan.QueueReset;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.client.Transaction;
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.FrameType;
@@ -188,29 +186,6 @@ class ResetFaultScenarioTest {
     }
 
     assertThat(split.collectBodies().stream().distinct()).containsSubsequence("1", "2");
-  }
-
-  @Test
-  void replayOfASealedQueueBelowFormatVersion3NeedsStoppedConsumers() {
-    SplitTopic split = new SplitTopic(Scenario.startAtFormatVersion(FormatVersion.V2));
-    Consumer consumer = startAcrossSplit(split);
-    ResetPlan plan = split.planReset(ResetTarget.toEarliest());
-    ScriptedClient operator = new ScriptedClient(split.scenario);
-    CompletableFuture<Runnable> pause = pauseAtRequest(split, operator, FrameType.CHANGE_PROGRESS);
-
-    CompletableFuture<Void> reset =
-        operator.client.newAdminClient().getConsumerGroups().applyResetAsync(plan);
-    split.scenario.runForMs(1000);
-    split.sendBodies("3");
-
-    assertThat(split.collectBodies()).containsExactly("1", "2", "3");
-    assertThat(pause).isNotDone();
-    assertThatThrownBy(() -> split.scenario.awaitResult(reset))
-        .hasMessageContaining("needs format version 3");
-    split.scenario.awaitResult(consumer.closeAsync());
-    split.applyReset(plan);
-    split.startConsumer(ConsumerBuilder::ordered);
-    assertThat(split.collectBodies()).containsExactly("1", "2", "3");
   }
 
   /**

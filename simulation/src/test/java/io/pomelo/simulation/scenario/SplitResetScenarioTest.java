@@ -182,23 +182,6 @@ class SplitResetScenarioTest {
   }
 
   @Test
-  void resetBelowFormatVersion3IsRefusedInsteadOfReplayingAllKeys() {
-    SplitTopic released = new SplitTopic(Scenario.startAtFormatVersion(FormatVersion.V2));
-    released.prepareTransaction("created");
-    released.raiseQueueCount(2);
-    released.topic.sendBodies("other", List.of("handled"));
-    released.startConsumer(ConsumerBuilder::ordered);
-    assertThat(released.collectBodies()).containsExactly("handled");
-
-    assertThatThrownBy(() -> released.applyReset(released.planReset(ResetTarget.toLatest())))
-        .hasMessageContaining("needs format version 3");
-
-    assertThat(released.collectBodies()).isEmpty();
-    released.applyReset(released.planReset(ResetTarget.toEarliest()));
-    assertThat(released.collectBodies()).containsExactly("handled");
-  }
-
-  @Test
   void successorWaitsAfterAResetOfOnlyItsPredecessor() {
     split.sendBodies("1");
     split.raiseQueueCount(2);

@@ -1,13 +1,16 @@
 package io.pomelo.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pomelo.bench.checker.Outage;
 import io.pomelo.client.AdminClient;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.simulation.cluster.Machine;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,8 +19,37 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UpgradeScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {FormatVersion.V1, FormatVersion.V2})
-  void controllerMovesOnlyToNodesThatSupportItsFormatVersion(int releasedVersion) {
+  void upgradeWithAFullStopKeepsThePromises(int releasedVersion) {
     Scenario scenario = Scenario.startAtFormatVersion(releasedVersion, 2);
+    scenario.runForMs(3000);
+    Outage outage = scenario.beginMajorityOutage();
+
+    for (Machine machine : scenario.cluster.getMachines()) {
+      machine.setMaxFormatVersion(FormatVersion.CURRENT);
+      machine.killProcess();
+    }
+    scenario.awaitRecovery();
+    outage.close();
+
+    assertThat(scenario.cluster.getMachines())
+        .extracting(machine -> Scenario.getReplica(machine).getFormatVersion())
+        .containsOnly(FormatVersion.CURRENT);
+    scenario.checkPromises();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FormatVersion.V1, FormatVersion.V2})
+  void nodeStopsInARunningClusterOfAnOldRelease(int releasedVersion) {
+    Scenario scenario = Scenario.startAtFormatVersion(releasedVersion);
+
+    assertThatThrownBy(() -> upgradeNode(scenario, 0))
+        .hasStackTraceContaining("lacks format version 3")
+        .hasStackTraceContaining("stop all nodes for the upgrade");
+  }
+
+  @Test
+  void controllerMovesOnlyToNodesThatSupportItsFormatVersion() {
+    Scenario scenario = Scenario.startAtFormatVersion(FormatVersion.V3, 2);
     scenario.workload.getChecker().expectSealedQueues();
     scenario.beginMajorityOutage();
     List.of(0, 1, 2, 4).forEach(nodeId -> upgradeNode(scenario, nodeId));

@@ -238,10 +238,7 @@ final class SubscriptionSource {
           @Override
           public void onFailure(ErrorCode errorCode, ErrorResponse error) {
             if (isAwaitingResponse && requestNumber == requestCount) {
-              if (errorCode == ErrorCode.UNSUPPORTED_REQUEST) {
-                // A group with a node of version 0.1 keeps no histories.
-                receivedGroups = List.of();
-              }
+
               skipNode();
             }
           }

@@ -3,8 +3,6 @@ package io.pomelo.client.consumer.reader;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.consumer.context.ConsumerContext;
-import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.consumer.FindStartOffsetsRequest;
 import io.pomelo.protocol.frame.FrameType;
@@ -65,18 +63,6 @@ final class LateStartOffsets {
                     delayMarginMs = 2 * delayMarginMs + 1000;
                   }
                 },
-                failure -> {
-                  requestedTopicIds.remove(topic.topicId());
-                  if (failure.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST) {
-                    context
-                        .stopListener()
-                        .onStopRequested(
-                            new PomeloException(
-                                ErrorCode.UNSUPPORTED_REQUEST,
-                                "broker group "
-                                    + groupId
-                                    + " answered after the reader's start, and its release cannot find the offsets of that time; start a new reader"));
-                  }
-                }));
+                failure -> requestedTopicIds.remove(topic.topicId())));
   }
 }
