@@ -3,6 +3,9 @@ package io.pomelo.grpc;
 import io.netty.channel.Channel;
 import io.pomelo.client.producer.BatchingProducer;
 import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.connector.ConnectorOptions;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.producer.PauseDetector;
 import io.pomelo.grpc.consumer.ReceiptService;
 import io.pomelo.grpc.consumer.TopicConsumers;
 import io.pomelo.grpc.producer.GrpcSendService;
@@ -10,15 +13,11 @@ import io.pomelo.grpc.producer.GrpcTransactionService;
 import io.pomelo.grpc.session.GrpcRouteService;
 import io.pomelo.grpc.session.IsolationMonitor;
 import io.pomelo.grpc.session.TelemetryService;
-import io.pomelo.grpc.session.UpgradeStatus;
 import io.pomelo.grpc.transport.CallDispatcher;
 import io.pomelo.grpc.transport.GrpcConnections;
 import io.pomelo.grpc.transport.GrpcServer;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.security.ConnectionLogin;
-import io.pomelo.rocketmq.RocketMqAdapter;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.producer.PauseDetector;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,16 +35,15 @@ public final class GrpcAdapter implements AutoCloseable {
    * Any thread may create and close it. The other methods belong to the event loop of {@code
    * runtime}.
    */
-  public GrpcAdapter(ClientRuntime runtime, RocketMqAdapter.Options options, PauseDetector pauses) {
+  public GrpcAdapter(ClientRuntime runtime, ConnectorOptions options, PauseDetector pauses) {
     GrpcConnections connections = new GrpcConnections(runtime, pauses, options.bufferBytes());
     gateway = options.createGateway(runtime, () -> !connections.isEmpty());
     BatchingProducer producer =
         new BatchingProducer(gateway.getCluster(), options.createProducerOptions());
     transactions = new GrpcTransactionService(gateway, options.createProducerOptions());
     isolation = new IsolationMonitor(gateway, connections);
-    UpgradeStatus upgrade = new UpgradeStatus(gateway);
-    telemetry = new TelemetryService(gateway, transactions, upgrade);
-    consumers = new TopicConsumers(gateway, producer, upgrade, options.bufferBytes());
+    telemetry = new TelemetryService(gateway, transactions);
+    consumers = new TopicConsumers(gateway, producer, options.bufferBytes());
 
     CallDispatcher dispatcher = new CallDispatcher(connections);
     new GrpcRouteService(gateway).registerHandlers(dispatcher);

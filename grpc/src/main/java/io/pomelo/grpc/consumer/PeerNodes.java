@@ -2,18 +2,18 @@ package io.pomelo.grpc.consumer;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.client.cluster.Call;
+import io.pomelo.connector.cluster.ConcurrencyLimit;
+import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.NodeMetadata;
-import io.pomelo.rocketmq.cluster.ConcurrencyLimit;
-import io.pomelo.rocketmq.cluster.Gateway;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Sends a {@link PeerRequest} once. A node of release 0.2.0 refuses it. */
+/** Sends a {@link PeerRequest} once. */
 final class PeerNodes {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 

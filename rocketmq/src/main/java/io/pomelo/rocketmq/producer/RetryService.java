@@ -5,16 +5,16 @@ import io.pomelo.client.SendResult;
 import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.client.producer.BatchingProducer;
 import io.pomelo.client.producer.SendDeadline;
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocatedMessage;
+import io.pomelo.connector.cluster.MessageReader;
+import io.pomelo.connector.cluster.RetryTopicWait;
+import io.pomelo.connector.message.DueTimes;
+import io.pomelo.connector.message.MessageProperties;
+import io.pomelo.connector.message.RocketMqMessage;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
-import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.LocatedMessage;
-import io.pomelo.rocketmq.cluster.MessageReader;
-import io.pomelo.rocketmq.cluster.RetryTopicWait;
-import io.pomelo.rocketmq.message.DueTimes;
-import io.pomelo.rocketmq.message.MessageProperties;
-import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
@@ -54,7 +54,6 @@ final class RetryService {
   private final Gateway gateway;
   private final MessageReader reader;
   private final BatchingProducer producer;
-  private final CopyProducers copyProducers;
   private final SendScheduler scheduler;
 
   RetryService(
@@ -63,7 +62,6 @@ final class RetryService {
     this.gateway = gateway;
     this.reader = reader;
     this.producer = producer;
-    copyProducers = new CopyProducers(gateway.getCluster());
   }
 
   CompletableFuture<RemotingResponse> handleSendBack(RemotingRequest request) {
@@ -193,11 +191,6 @@ final class RetryService {
             .build();
     return gateway
         .createMissingTopic(message.getTopic(), 1)
-        .thenCompose(
-            _ ->
-                copyProducers
-                    .findSeparateProducer(message)
-                    .orElse(producer)
-                    .sendBefore(message, deadline));
+        .thenCompose(_ -> producer.sendBefore(message, deadline));
   }
 }

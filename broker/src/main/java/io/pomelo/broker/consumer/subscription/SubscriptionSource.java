@@ -1,7 +1,6 @@
 package io.pomelo.broker.consumer.subscription;
 
 import io.netty.buffer.ByteBuf;
-import io.pomelo.broker.consumer.progress.StartOffsetSearch;
 import io.pomelo.broker.consumer.subscription.SubscriptionMerger.Effect;
 import io.pomelo.broker.consumer.subscription.SubscriptionMerger.Plan;
 import io.pomelo.broker.core.BrokerContext;
@@ -239,10 +238,7 @@ final class SubscriptionSource {
           @Override
           public void onFailure(ErrorCode errorCode, ErrorResponse error) {
             if (isAwaitingResponse && requestNumber == requestCount) {
-              if (errorCode == ErrorCode.UNSUPPORTED_REQUEST) {
-                // A group with a node of version 0.1 keeps no histories.
-                receivedGroups = List.of();
-              }
+
               skipNode();
             }
           }
