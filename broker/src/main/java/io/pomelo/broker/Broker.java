@@ -12,10 +12,10 @@ import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.core.GroupRequests;
 import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.broker.core.RecordIds;
-import io.pomelo.broker.growth.GrowthService;
 import io.pomelo.broker.inspection.InspectionService;
 import io.pomelo.broker.inspection.KeyUsageTracker;
 import io.pomelo.broker.memory.MemoryBudgets;
+import io.pomelo.broker.migration.SealMigration;
 import io.pomelo.broker.producer.ProducerService;
 import io.pomelo.broker.producer.SessionTable;
 import io.pomelo.broker.queue.QueueTable;
@@ -68,7 +68,7 @@ public final class Broker implements StateMachine, RequestHandler {
   private final TransactionService transactions;
   private final ReplicaBacklog backlog;
   private final ConsumerService consumers;
-  private final GrowthService growth;
+  private final SealMigration migration;
   private final SessionTable sessions;
   private final CompactedStore compacted;
   private final TimerBodyStore timerBodies;
@@ -136,7 +136,7 @@ public final class Broker implements StateMachine, RequestHandler {
     backlog = new ReplicaBacklog(context, timers::getFiringLagMs);
     consumers = new ConsumerService(context, checkpoint, queues, backlog);
     new NewConsumerMarks().registerHandlers(dispatcher);
-    growth = new GrowthService(context, queues, transactions, timers, consumers);
+    migration = new SealMigration(context, queues, transactions, timers, consumers);
     sessions = new SessionTable(context, checkpoint, transactions);
     liveRecords = new LiveRecords(dispatcher, transactions, timers, queues, compacted);
     diskUsage = new DiskUsage(context, queues, timers, compacted, liveRecords);
@@ -176,7 +176,7 @@ public final class Broker implements StateMachine, RequestHandler {
             keyUsage,
             consumers,
             new InspectionService(context, queues, timers, transactions, consumers),
-            growth,
+            migration,
             new RetentionService(
                 context,
                 queues,
@@ -190,6 +190,10 @@ public final class Broker implements StateMachine, RequestHandler {
             quotas,
             // Last, so that a snapshot sends its large, long-lived files after the others.
             compaction);
+  }
+
+  public SealMigration getMigration() {
+    return migration;
   }
 
   public ClusterMetadata getMetadata() {
@@ -208,7 +212,7 @@ public final class Broker implements StateMachine, RequestHandler {
 
   /** Returns what the leader tells the controller about sealed queues. */
   public GroupReport createReport() {
-    return growth.createReport();
+    return migration.createReport();
   }
 
   public List<HealthIssue> listHealthIssues() {

@@ -159,9 +159,9 @@ public final class NodeReplicas {
     }
     synchronizer.poll();
     getBroker().getPeers().setSender(requestSender);
-    getBroker().getConsumers().getHandover().requestSubscribers(requestSender);
+    getBroker().getMigration().sendRequests(requestSender);
     getBroker().getConsumers().getSynchronizer().poll(requestSender);
-    getBroker().getConsumers().getHoldMonitor().poll(requestSender);
+
     getBroker().getBudgets().sendReport(nodeId, requestSender);
     findController().ifPresent(controller -> controller.requestReservations(requestSender));
     balancer.poll();

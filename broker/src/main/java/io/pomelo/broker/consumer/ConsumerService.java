@@ -10,18 +10,16 @@ import io.pomelo.broker.consumer.group.GroupCoordinator;
 import io.pomelo.broker.consumer.membership.MemberFilterTable;
 import io.pomelo.broker.consumer.progress.DeadLetterBacklog;
 import io.pomelo.broker.consumer.progress.ExpiredOffsets;
-import io.pomelo.broker.consumer.progress.SkippedCalls;
+import io.pomelo.broker.consumer.progress.SubscriptionEditor;
+import io.pomelo.broker.consumer.state.ExpiryDelays;
 import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.QueueReservations;
 import io.pomelo.broker.consumer.state.SubscriptionSummary;
-import io.pomelo.broker.consumer.subscription.SealedHoldMonitor;
-import io.pomelo.broker.consumer.subscription.SubscriptionHandover;
 import io.pomelo.broker.consumer.subscription.SubscriptionSynchronizer;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueListener;
 import io.pomelo.broker.queue.QueueTable;
-import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.GroupDelivery;
@@ -37,7 +35,6 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Connects consumer groups, delivery streams and fetches to the broker's events. */
 public final class ConsumerService implements BrokerComponent, QueueListener {
@@ -46,8 +43,6 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   private final DeadLetterBacklog deadLetters;
   private final BrokerComponent reservations;
   private final GroupCoordinator coordinator;
-  private final SubscriptionHandover handover;
-  private final SealedHoldMonitor holdMonitor;
   private final SubscriptionSynchronizer synchronizer;
   private final SelfAssignmentService selfAssignments;
   private final MemberFilterTable memberFilters;
@@ -65,8 +60,6 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
 
     reservations = QueueReservations.createComponent(context, checkpoint, groups);
 
-    holdMonitor = new SealedHoldMonitor(context, queueTable, /* includesAllSealedQueues= */ false);
-    handover = new SubscriptionHandover(context, queueTable, groups);
     readScheduler = new ReadScheduler(context, queueTable);
     selfAssignments = new SelfAssignmentService(context, queueTable, groups, synchronizer);
     memberFilters = new MemberFilterTable(context, checkpoint, groups);
@@ -89,41 +82,16 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     return groups.getRedeliveries().containsTopic(topicId);
   }
 
-  public SealedHoldMonitor getHoldMonitor() {
-    return holdMonitor;
+  public ExpiryDelays getHoldMonitor() {
+    return groups.getMigration().getExpiryDelays();
   }
 
-  public SubscriptionHandover getHandover() {
-    return handover;
+  public GroupState getState() {
+    return groups;
   }
 
-  /** Returns one consumer group's committed progress, or null if it has no subscription. */
-  public @Nullable QueueProgress findProgress(String consumerGroup, int queueId) {
-    return groups.findProgress(consumerGroup, queueId);
-  }
-
-  public SkippedCalls getSkippedCalls() {
-    return coordinator.getSkippedCalls();
-  }
-
-  /** See {@link SubscriptionSynchronizer#mayMoveBack}. */
-  public boolean mayMoveBack(String consumerGroup, int queueId) {
-    return synchronizer.mayMoveBack(consumerGroup, queueId);
-  }
-
-  /** See {@link GroupState#getLatestStartMs}. */
-  public long getLatestStartMs(String consumerGroup, int queueId) {
-    return groups.getLatestStartMs(consumerGroup, queueId);
-  }
-
-  /** See {@link GroupState#isHandoverComplete}. */
-  public boolean isHandoverComplete(String consumerGroup, int queueId) {
-    return groups.isHandoverComplete(consumerGroup, queueId);
-  }
-
-  /** See {@link GroupState#awaitsAlignment}. */
-  public boolean awaitsAlignment(String consumerGroup, int queueId) {
-    return groups.awaitsAlignment(consumerGroup, queueId);
+  public SubscriptionEditor getEditor() {
+    return coordinator.getEditor();
   }
 
   /** Returns the lowest watermark among the queue's subscriptions, or -1 if it has none. */

@@ -123,7 +123,8 @@ class MemoryLimitsTest {
 
     assertThat(getLedger().getFreeBytes(MemoryUse.ACKNOWLEDGED_RANGES)).isPositive();
     List<OffsetRange> stored =
-        Objects.requireNonNull(fixture.getBroker().getConsumers().findProgress("group-19", 0))
+        Objects.requireNonNull(
+                fixture.getBroker().getConsumers().getState().findProgress("group-19", 0))
             .ranges();
     assertThat(stored).hasSizeBetween(64, 999).isEqualTo(List.of(ranges).subList(0, stored.size()));
   }

@@ -17,8 +17,6 @@ import io.pomelo.client.inspection.ClusterConsumerGroupAdmin;
 import io.pomelo.client.inspection.ClusterDeadLetterAdmin;
 import io.pomelo.client.inspection.ClusterMessageAdmin;
 import io.pomelo.client.inspection.ClusterReachableGroups;
-import io.pomelo.client.inspection.LeaderRequests;
-import io.pomelo.client.inspection.SuccessorWaits;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.transaction.TransactionDecider;
 import io.pomelo.client.transaction.TransactionListing;
@@ -213,13 +211,8 @@ public final class ClusterAdminClient implements AdminClient {
   @Override
   public CompletableFuture<List<OpenTransaction>> listTransactionsAsync(
       Predicate<OpenTransaction> filter, int maxCount) {
-    return SuccessorWaits.listTransactions(
-        new LeaderRequests(cluster),
-        filter,
-        condition ->
-            cluster.submitOperation(
-                callback ->
-                    new TransactionListing(cluster, condition, maxCount, callback).start()));
+    return cluster.submitOperation(
+        callback -> new TransactionListing(cluster, filter, maxCount, callback).start());
   }
 
   @Override

@@ -142,7 +142,7 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
     SubscriptionReset reset = new SubscriptionReset(requests, plan);
     return requests
         .loadView()
-        .thenApply(reset::removeMissingQueues)
+        .thenApply(reset::checkTopic)
         .thenCompose(topic -> describeSubscription(plan.consumerGroup(), topic))
         .thenCompose(parts -> reset.applyPlan());
   }

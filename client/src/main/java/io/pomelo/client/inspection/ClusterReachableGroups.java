@@ -70,14 +70,10 @@ public final class ClusterReachableGroups implements ReachableGroups {
   @Override
   public CompletableFuture<List<OpenTransaction>> listTransactionsAsync(
       Predicate<OpenTransaction> filter, int maxCount) {
-    return SuccessorWaits.listTransactions(
-        requests,
-        filter,
-        condition ->
-            cluster.submitOperation(
-                callback ->
-                    new TransactionListing(cluster, condition, maxCount, callback)
-                        .startOmitting(outage.groupIds())));
+    return cluster.submitOperation(
+        callback ->
+            new TransactionListing(cluster, filter, maxCount, callback)
+                .startOmitting(outage.groupIds()));
   }
 
   @Override

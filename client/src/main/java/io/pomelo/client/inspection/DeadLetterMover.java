@@ -15,6 +15,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.TopicNames;
+import io.pomelo.protocol.growth.UnconvertedQueues;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
 import io.pomelo.protocol.inspection.SubscriptionId;
@@ -32,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -422,43 +422,32 @@ final class DeadLetterMover {
       List<Map.Entry<QueueMetadata, Long>> offsets,
       Set<QueueName> changedQueues) {
     Map<Integer, List<Map.Entry<QueueMetadata, Long>>> offsetsByGroupId = new TreeMap<>();
-    List<QueueMetadata> sealedQueues = new ArrayList<>();
+    UnconvertedQueues.checkNone(topic, "a redelivery");
     for (Map.Entry<QueueMetadata, Long> offset : offsets) {
       QueueMetadata queue = offset.getKey();
       if (!changedQueues.contains(new QueueName(topic.name(), queue.index()))) {
         offsetsByGroupId.computeIfAbsent(queue.groupId(), groupId -> new ArrayList<>()).add(offset);
-        QueueMetadata current = topic.findQueue(queue.groupId(), queue.queueId());
-        if (current != null && current.isSealed()) {
-          sealedQueues.add(current);
-        }
       }
     }
-    Supplier<CompletableFuture<Void>> change =
-        () ->
-            LeaderRequests.runForEach(
-                List.copyOf(offsetsByGroupId.values()),
-                part ->
-                    requests
-                        .changeProgress(
-                            new SubscriptionId(consumerGroup, topic.topicId()),
-                            /* createsSubscription= */ false,
-                            Action.REDELIVER,
-                            part,
-                            topic.layoutVersion())
-                        .thenRun(
-                            () ->
-                                part.forEach(
-                                    offset ->
-                                        changedQueues.add(
-                                            new QueueName(
-                                                topic.name(), offset.getKey().index())))));
-    return requests.retryAfterSeal(
-        sealedQueues.isEmpty()
-            ? change.get()
-            : AssignmentSuspension.runSuspended(
-                requests, consumerGroup, topic, sealedQueues, change),
-        topic,
-        current -> unacknowledgeOffsets(current, offsets, changedQueues));
+    CompletableFuture<Void> change =
+        LeaderRequests.runForEach(
+            List.copyOf(offsetsByGroupId.values()),
+            part ->
+                requests
+                    .changeProgress(
+                        new SubscriptionId(consumerGroup, topic.topicId()),
+                        /* createsSubscription= */ false,
+                        Action.REDELIVER,
+                        part,
+                        topic.layoutVersion())
+                    .thenRun(
+                        () ->
+                            part.forEach(
+                                offset ->
+                                    changedQueues.add(
+                                        new QueueName(topic.name(), offset.getKey().index())))));
+    return requests.retryAfterLayoutChange(
+        change, topic, current -> unacknowledgeOffsets(current, offsets, changedQueues));
   }
 
   /** Passes the offsets of {@code targets} in each topic to {@code operation}. */

@@ -14,9 +14,6 @@ import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.growth.DescribeHandoverRequest;
-import io.pomelo.protocol.growth.DescribeHandoverResponse;
-import io.pomelo.protocol.growth.HandoverState;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
@@ -34,12 +31,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +45,7 @@ public final class LeaderRequests {
 
   private static final Duration LAYOUT_POLL_INTERVAL = Duration.ofMillis(100);
 
-  /** The controller publishes a seal up to 2 s after its source has applied it. */
+  /** The controller publishes a move after its source has handed the shard over. */
   private static final int MAX_LAYOUT_POLLS = 50;
 
   /** Each attempt but the last has met an election, a lost response or a concurrent change. */
@@ -130,7 +125,7 @@ public final class LeaderRequests {
    * If {@code change} fails because {@code topic} has new queues, passes the new layout to {@code
    * retry}.
    */
-  CompletableFuture<Void> retryAfterSeal(
+  CompletableFuture<Void> retryAfterLayoutChange(
       CompletableFuture<Void> change,
       TopicMetadata topic,
       Function<TopicMetadata, CompletableFuture<Void>> retry) {
@@ -200,54 +195,6 @@ public final class LeaderRequests {
     ClientRuntime runtime = cluster.getRuntime();
     return cluster.submitOperation(
         callback -> runtime.schedule(delay, () -> callback.onResponse(function.apply(runtime))));
-  }
-
-  /** Returns the states of sealed {@code queues} by queue index, except those of omitted groups. */
-  CompletableFuture<Map<Integer, HandoverState>> describeHandovers(
-      TopicMetadata topic, String consumerGroup, List<QueueMetadata> queues) {
-    return describeHandovers(topic, consumerGroup, queues, Map.of());
-  }
-
-  /** {@code assumedWatermarks} is empty, or replaces the progress of all {@code queues}. */
-  CompletableFuture<Map<Integer, HandoverState>> describeHandovers(
-      TopicMetadata topic,
-      String consumerGroup,
-      List<QueueMetadata> queues,
-      Map<QueueMetadata, Long> assumedWatermarks) {
-    List<List<QueueMetadata>> batches =
-        queues.stream().collect(Collectors.groupingBy(QueueMetadata::groupId)).values().stream()
-            .flatMap(
-                groupQueues ->
-                    partitionList(groupQueues, DescribeHandoverRequest.MAX_QUEUE_COUNT).stream())
-            .toList();
-    Map<Integer, HandoverState> statesByIndex = new ConcurrentHashMap<>();
-    return runForEach(
-            batches,
-            batch -> {
-              DescribeHandoverRequest request =
-                  new DescribeHandoverRequest(
-                          topic.layoutVersion(),
-                          consumerGroup,
-                          batch.stream().map(QueueMetadata::queueId).toList())
-                      .withoutSkippedCalls()
-                      .withAssumedWatermarks(
-                          batch.stream()
-                              .filter(assumedWatermarks::containsKey)
-                              .map(assumedWatermarks::get)
-                              .toList());
-              return sendRead(
-                      batch.get(0).groupId(),
-                      new Call<>(
-                          FrameType.DESCRIBE_HANDOVER, request, DescribeHandoverResponse::decode),
-                      new DescribeHandoverResponse(List.of(), List.of(), List.of()))
-                  .thenAccept(
-                      response -> {
-                        for (int index = 0; index < response.queues().size(); index++) {
-                          statesByIndex.put(batch.get(index).index(), response.queues().get(index));
-                        }
-                      });
-            })
-        .thenApply(described -> statesByIndex);
   }
 
   /** Returns the items of all pages. */

@@ -195,18 +195,6 @@ public final class Gateway {
             });
   }
 
-  /** Returns whether the cached metadata, which may be newer, lists {@code queue} as sealed. */
-  public boolean isSealed(LocalQueue queue) {
-    String name = queue.topic().name();
-    if (metadataCache.getMetadata().findTopic(name) == null) {
-      return false;
-    }
-    LocalTopic topic = getTopic(name);
-    LocalQueue current =
-        topic.hasNumber(queue.getNumber()) ? topic.findQueue(queue.getNumber()) : null;
-    return current != null && current.metadata().isSealed();
-  }
-
   /** Returns a topic of the cached metadata, or throws TOPIC_NOT_FOUND. */
   public LocalTopic getTopic(String name) {
     ClusterMetadata metadata = metadataCache.getMetadata();

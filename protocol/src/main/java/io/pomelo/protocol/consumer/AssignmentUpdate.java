@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The response to JOIN_GROUP and HEARTBEAT. If {@code version} is above the client's known version,
@@ -22,6 +23,7 @@ import java.util.List;
  *     {@link QueueCommit#release}. Ignore an id that is already released.
  * @param deletedTopicIds all of the member's topics that no longer exist; drop their queues
  * @param metadataVersion the group's version, which has the queues of all {@code assignedQueues}
+ * @param leases null from a leader before release 0.4
  */
 public record AssignmentUpdate(
     long membershipId,
@@ -30,8 +32,40 @@ public record AssignmentUpdate(
     List<QueueAssignment> assignedQueues,
     List<Integer> revokedQueueIds,
     List<Integer> deletedTopicIds,
-    long metadataVersion)
+    long metadataVersion,
+    @Nullable KeyLeaseStatus leases)
     implements Encodable {
+  public AssignmentUpdate(
+      long membershipId,
+      int version,
+      int leaseMs,
+      List<QueueAssignment> assignedQueues,
+      List<Integer> revokedQueueIds,
+      List<Integer> deletedTopicIds,
+      long metadataVersion) {
+    this(
+        membershipId,
+        version,
+        leaseMs,
+        assignedQueues,
+        revokedQueueIds,
+        deletedTopicIds,
+        metadataVersion,
+        null);
+  }
+
+  public AssignmentUpdate withLeases(KeyLeaseStatus status) {
+    return new AssignmentUpdate(
+        membershipId,
+        version,
+        leaseMs,
+        assignedQueues,
+        revokedQueueIds,
+        deletedTopicIds,
+        metadataVersion,
+        status);
+  }
+
   @Override
   public void encode(ByteBuf target) {
     target.writeLong(membershipId);
@@ -41,6 +75,9 @@ public record AssignmentUpdate(
     Wire.writeList(target, revokedQueueIds, Wire::writeVarInt);
     Wire.writeList(target, deletedTopicIds, Wire::writeVarInt);
     Wire.writeVarLong(target, metadataVersion);
+    if (leases != null) {
+      leases.encode(target);
+    }
   }
 
   public static AssignmentUpdate decode(ByteBuf source) {
@@ -51,6 +88,7 @@ public record AssignmentUpdate(
         Wire.readList(source, QueueAssignment::decode),
         Wire.readList(source, Wire::readVarInt),
         Wire.readList(source, Wire::readVarInt),
-        Wire.readVarLong(source));
+        Wire.readVarLong(source),
+        source.isReadable() ? KeyLeaseStatus.decode(source) : null);
   }
 }

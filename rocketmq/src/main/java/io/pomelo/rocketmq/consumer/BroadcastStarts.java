@@ -12,7 +12,6 @@ import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.rocketmq.consumer.ClientPositions.Position;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
@@ -244,24 +243,6 @@ final class BroadcastStarts {
     return correction;
   }
 
-  /** Like {@link HandoverGate#loadPendingKeys}, for a broadcast consumer. */
-  @Nullable CompletableFuture<Void> loadPendingKeys(
-      RemotingRequest request, Pull pull, Position position) {
-    if (!pull.isFromPushConsumer()
-        || !isBroadcast(pull.getSession(), request)
-        || request.getLong("commitOffset", 0) > 0
-        || position.broadcastHandedOverVersion == pull.getQueue().metadata().openedVersion()
-        || !HandoverGate.hasPredecessors(pull.getQueue())) {
-      return null;
-    }
-    History history = findHistory(pull.getSession(), gateway.getTopic(request.getTopic()));
-    return history == null
-        ? null
-        : loadReport(history, pull)
-            .thenCompose(
-                report -> BroadcastHandover.loadPendingKeys(gateway, pull, position, report));
-  }
-
   private @Nullable CompletableFuture<Void> startCorrection(
       RemotingRequest request, Pull pull, OffsetTracker tracker, History history) {
     LocalQueue queue = pull.getQueue();
@@ -289,11 +270,7 @@ final class BroadcastStarts {
                         isNew && topic.startsWithSuccessors()
                             ? checkNewInOtherGroups(query, pull, topic)
                             : CompletableFuture.completedFuture(isNew))
-                .thenCompose(
-                    isNew ->
-                        isNew
-                            ? checkHasNoWaitingKey(pull)
-                            : CompletableFuture.completedFuture(false));
+                .thenApply(isNew -> isNew && !WithheldQueues.mayBeWithheld(queue));
     return keepsOffset
         .exceptionally(_ -> false)
         .thenCombine(move, (isKept, _) -> isKept)
@@ -306,15 +283,6 @@ final class BroadcastStarts {
                   ? rewindToSubscriptionTime(history, pull)
                   : CompletableFuture.allOf();
             });
-  }
-
-  /** A new consumer gets what the predecessors release later, so it must get what follows that. */
-  private CompletableFuture<Boolean> checkHasNoWaitingKey(Pull pull) {
-    LocalQueue queue = pull.getQueue();
-    long subscribedAtMs =
-        pull.getSession().getSubscriptionTimeMs(pull.getGroup(), queue.topic().name());
-    return FirstOffsets.checkAwaitsPredecessors(gateway, reader, queue, subscribedAtMs)
-        .thenApply(awaits -> !awaits);
   }
 
   /** Returns false if the application may have chosen the offset of the pull's query itself. */

@@ -34,9 +34,6 @@ final class ClientPositions {
     /** The queue's end in the last response to a lite pull. */
     long endOffset = -1;
 
-    /** The client's offset, with its base, in the last pull since the queue was sealed. */
-    long sealedPullOffset = -1;
-
     /** When a lite-pull consumer's replay continues without a report of its progress. */
     OptionalLong pauseDeadlineNanos = OptionalLong.empty();
 
@@ -52,16 +49,8 @@ final class ClientPositions {
     /** Whether another holder of the lock may have committed more than this client has handled. */
     boolean isResuming;
 
-    /** Identifies the queue in which {@link HandoverGate} has found that no key waits. */
-    long handedOverVersion = -1;
-
-    /** The same for {@link BroadcastHandover}. */
-    long broadcastHandedOverVersion = -1;
-
     /** The progress at the last offset query, until the pulls have passed its ranges. */
     @Nullable QueueProgress queriedProgress;
-
-    boolean hasSkippedAcknowledged;
 
     /** Whether a pull consumer has followed a reset without a query of the queue's progress. */
     boolean awaitsProgress;

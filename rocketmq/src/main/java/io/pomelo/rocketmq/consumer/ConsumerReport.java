@@ -2,8 +2,6 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.MessageQueue;
-import io.pomelo.rocketmq.remoting.RemotingException;
-import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ClientSession;
@@ -30,8 +28,7 @@ record ConsumerReport(
     boolean isTimeout,
     long startAtEndMs,
     Map<MessageQueue, Long> consumeTimesMs,
-    Map<MessageQueue, Long> offsets,
-    boolean isOrderly) {
+    Map<MessageQueue, Long> offsets) {
   private static final int GET_CONSUMER_RUNNING_INFO = 307;
 
   // The response has objects as keys, so no JSON parser accepts it.
@@ -50,7 +47,7 @@ record ConsumerReport(
         .thenApply(
             response ->
                 response.code() == ResponseCode.SERVICE_NOT_AVAILABLE
-                    ? new ConsumerReport(true, Long.MAX_VALUE, Map.of(), Map.of(), false)
+                    ? new ConsumerReport(true, Long.MAX_VALUE, Map.of(), Map.of())
                     : parseReport(decodeBody(response), topic, gateway.getWallTimeMs()));
   }
 
@@ -58,34 +55,6 @@ record ConsumerReport(
   static CompletableFuture<Boolean> hasConsumer(ClientSession session, String group) {
     return requestReport(session, group)
         .thenApply(response -> response.code() == ResponseCode.SUCCESS);
-  }
-
-  /**
-   * Returns the offsets of the queues for which a push consumer of {@code group} has a buffer. The
-   * result is empty if the client does not support the request, and fails at the timeout of one
-   * that is known to support it. {@link ClientOffsetTable} can also list released queues.
-   */
-  static CompletableFuture<Map<MessageQueue, Long>> fetchBufferOffsets(
-      ClientSession session, String group) {
-    return requestReport(session, group)
-        .thenApply(
-            response -> {
-              if (response.code() == ResponseCode.SERVICE_NOT_AVAILABLE
-                  && session.getVersion() >= RemotingHeader.VERSION_4_9_3) {
-                throw new RemotingException(response.code(), response.remark());
-              }
-              Map<MessageQueue, Long> offsets = new HashMap<>();
-              for (Matcher entry = QUEUE_ENTRY.matcher(decodeBody(response)); entry.find(); ) {
-                Matcher offset = COMMIT_OFFSET.matcher(entry.group(4));
-                if (offset.find() && !entry.group(4).contains("\"droped\":true")) {
-                  offsets.put(
-                      new MessageQueue(
-                          entry.group(3), entry.group(1), Integer.parseInt(entry.group(2))),
-                      Long.parseLong(offset.group(1)));
-                }
-              }
-              return offsets;
-            });
   }
 
   private static String decodeBody(RemotingResponse response) {
@@ -122,7 +91,7 @@ record ConsumerReport(
 
   static ConsumerReport parseReport(String body, String topic, long nowMs) {
     if (!body.contains("\"messageModel\":\"BROADCASTING\"")) {
-      return new ConsumerReport(false, Long.MAX_VALUE, Map.of(), Map.of(), false);
+      return new ConsumerReport(false, Long.MAX_VALUE, Map.of(), Map.of());
     }
     long clockOffsetMs = nowMs - findLatestTimeMs(PULL_TIME, body).orElse(nowMs);
     Map<MessageQueue, Long> consumeTimesMs = new HashMap<>();
@@ -147,8 +116,7 @@ record ConsumerReport(
         false,
         startsAtEnd ? startMs.getAsLong() + Math.min(0, clockOffsetMs) : Long.MAX_VALUE,
         consumeTimesMs,
-        offsets,
-        body.contains("\"PROP_CONSUMEORDERLY\":\"true\""));
+        offsets);
   }
 
   private static Pattern compileTimePattern(String field) {

@@ -1,26 +1,14 @@
 package io.pomelo.rocketmq.consumer;
 
-import io.pomelo.client.consumer.source.HandoverQuery;
-import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.connector.cluster.Gateway;
-import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.connector.cluster.MessageReader;
-import io.pomelo.connector.request.Failures;
-import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
-import io.pomelo.protocol.growth.HandoverState;
-import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.rocketmq.consumer.OffsetCommitter.Origin;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SessionRegistry;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Chooses where a consumer group starts in a queue for which it has no offset. A client that
@@ -54,83 +42,12 @@ final class FirstOffsets {
   }
 
   CompletableFuture<Start> findStart(Origin query, GetOffsetsResponse state) {
-    return checkStartsAtBeginning(query.queue(), state.offsets(), new HashSet<>())
-        .thenCompose(
-            startsAtBeginning ->
-                startsAtBeginning
-                    ? CompletableFuture.completedFuture(true)
-                    : checkAwaitsPredecessors(
-                        gateway, reader, query.queue(), findSubscriptionTimeMs(query, state)))
-        .thenCompose(
-            startsAtBeginning ->
-                startsAtBeginning
-                    ? CompletableFuture.completedFuture(
-                        new Start(state.offsets().startOffset(), false))
-                    : findLaterStart(query, state));
-  }
-
-  /**
-   * Returns whether a predecessor may deliver a message from {@code timeMs} on. A transaction's
-   * messages enter a sealed queue at its commit, after their keys' later ones have entered {@code
-   * queue}. The held keys are read before the search, so that no commit falls between the two.
-   */
-  static CompletableFuture<Boolean> checkAwaitsPredecessors(
-      Gateway gateway, MessageReader reader, LocalQueue queue, long timeMs) {
-    List<QueueMetadata> predecessors = queue.topic().listPredecessors(queue.metadata());
-    return HandoverQuery.readStates(gateway.getCluster(), queue.topic(), queue.metadata(), "")
-        .thenCompose(
-            states ->
-                LeaderRequests.mapEach(
-                    IntStream.range(0, predecessors.size()).boxed().toList(),
-                    index ->
-                        checkDeliversSince(
-                            reader,
-                            new LocalQueue(queue.topic(), predecessors.get(index)),
-                            states.get(index),
-                            Math.min(timeMs, gateway.getWallTimeMs()))))
-        .thenApply(results -> results.contains(true))
-        .exceptionally(_ -> true);
-  }
-
-  private static CompletableFuture<Boolean> checkDeliversSince(
-      MessageReader reader, LocalQueue predecessor, HandoverState state, long timeMs) {
-    boolean hasHeldKey = !state.listPendingKeys().isEmpty();
-    return hasHeldKey || state.handoverOffset() == 0
-        ? CompletableFuture.completedFuture(hasHeldKey)
-        : reader
-            .searchReplayOffset(predecessor, timeMs)
-            .thenApply(offset -> offset < state.handoverOffset());
-  }
-
-  /** A key that is read in a predecessor must have no gap in {@code queue}. */
-  private CompletableFuture<Boolean> checkStartsAtBeginning(
-      LocalQueue queue, QueueDescription offsets, Set<QueueMetadata> visitedQueues) {
-    if (offsets.startOffset() == 0 && offsets.endOffset() <= MAX_NEW_QUEUE_LENGTH) {
-      return CompletableFuture.completedFuture(true);
-    }
-    return LeaderRequests.mapEach(
-            queue.topic().listPredecessors(queue.metadata()).stream()
-                .filter(visitedQueues::add)
-                .toList(),
-            predecessor ->
-                checkIsReplayed(new LocalQueue(queue.topic(), predecessor), visitedQueues))
-        .thenApply(results -> results.contains(true));
-  }
-
-  /** A predecessor that cannot be read counts as replayed, unless it was removed. */
-  private CompletableFuture<Boolean> checkIsReplayed(
-      LocalQueue predecessor, Set<QueueMetadata> visitedQueues) {
-    return gateway
-        .readOffsets(predecessor)
-        .thenCompose(
-            offsets ->
-                offsets.endOffset() == offsets.startOffset()
-                    ? CompletableFuture.completedFuture(false)
-                    : checkStartsAtBeginning(predecessor, offsets, visitedQueues))
-        .exceptionally(
-            failure ->
-                !(Failures.unwrapFailure(failure) instanceof PomeloException e
-                    && e.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND));
+    QueueDescription offsets = state.offsets();
+    // A key that an earlier queue delivers must have no gap in this one.
+    return (offsets.startOffset() == 0 && offsets.endOffset() <= MAX_NEW_QUEUE_LENGTH)
+            || WithheldQueues.mayBeWithheld(query.queue())
+        ? CompletableFuture.completedFuture(new Start(offsets.startOffset(), false))
+        : findLaterStart(query, state);
   }
 
   private CompletableFuture<Start> findLaterStart(Origin query, GetOffsetsResponse state) {

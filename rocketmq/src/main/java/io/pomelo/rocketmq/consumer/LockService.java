@@ -1,7 +1,6 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.cluster.Call;
-import io.pomelo.client.consumer.source.HandoverQuery;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.connector.cluster.BrokerDirectory;
 import io.pomelo.connector.cluster.Gateway;
@@ -14,7 +13,6 @@ import io.pomelo.protocol.consumer.LockQueuesRequest.Successor;
 import io.pomelo.protocol.consumer.LockQueuesResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.growth.HandoverState;
 import io.pomelo.rocketmq.cluster.HostMonitor;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
@@ -35,13 +33,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 
-/**
- * Passes the queue locks of orderly consumers to the leader, which replicates them. A queue that
- * has replaced others is locked only once the group has finished those, apart from the keys that
- * {@link HandoverGate} stops. That keeps each key in order.
- */
+/** Passes the queue locks of orderly consumers to the leader, which replicates them. */
 final class LockService {
-  private static final Duration HANDOVER_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration WITHHELD_RETRY_DELAY = Duration.ofSeconds(1);
 
   /**
    * A consumer that shuts down unlocks its queues, waits for the response, and only then commits
@@ -52,8 +46,6 @@ final class LockService {
   /** The time in which a consumer unregisters after its locks' delayed release. */
   private static final Duration SHUTDOWN_DELAY = Duration.ofSeconds(1);
 
-  private static final int MAX_REMEMBERED_HANDOVERS = 1 << 18;
-
   private record LockChange(
       ClientSession session,
       String group,
@@ -63,17 +55,11 @@ final class LockService {
       boolean isFinal,
       long precedingPosition) {}
 
-  private record CheckedQueue(LocalQueue queue, Handover handover) {}
-
   private final Gateway gateway;
   private final SessionRegistry sessions;
   private final OffsetService offsets;
-  private final LockAdmission admission;
 
-  /** Stands in for the replicated completions below format version 3. */
-  private final Set<GroupQueue> completeHandovers = new HashSet<>();
-
-  private final Set<String> groupsAwaitingHandover = new HashSet<>();
+  private final Set<String> groupsAwaitingRetry = new HashSet<>();
 
   /** Lock requests wait for these instead of being refused. The futures never fail. */
   private final Map<GroupQueue, CompletableFuture<?>> delayedReleases = new HashMap<>();
@@ -82,7 +68,6 @@ final class LockService {
     this.gateway = gateway;
     this.sessions = sessions;
     this.offsets = offsets;
-    admission = new LockAdmission(gateway, offsets.getTracker());
   }
 
   void registerHandlers(RequestDispatcher dispatcher) {
@@ -128,7 +113,8 @@ final class LockService {
             queues -> {
               // A broadcast consumer excludes nobody, and never commits.
               if (consumer != null && !consumer.isClustering()) {
-                return CompletableFuture.completedFuture(queues);
+                return CompletableFuture.completedFuture(
+                    queues.stream().filter(queue -> !WithheldQueues.mayBeWithheld(queue)).toList());
               }
               boolean mayBroadcast =
                   consumer == null && request.getHeader().version() < RemotingHeader.VERSION_5_0_0;
@@ -144,7 +130,6 @@ final class LockService {
                                           ? selectLockableQueue(group, queue, mayBroadcast)
                                           : CompletableFuture.completedFuture(
                                               List.<LocalQueue>of())))
-                  .thenCompose(lockable -> admission.filterPredecessors(session, group, lockable))
                   .thenCompose(lockable -> sendRequests(change, lockable));
             })
         .thenApply(
@@ -291,143 +276,52 @@ final class LockService {
     return queues;
   }
 
+  /** Returns the {@code queues} whose locks have changed. */
   private CompletableFuture<List<LocalQueue>> sendRequests(
       LockChange change, List<LocalQueue> queues) {
-    if (change.release()) {
-      // After a reset, which makes consumers release their queues, the predecessors come first
-      // again.
-      queues.forEach(queue -> completeHandovers.remove(new GroupQueue(change.group(), queue)));
-    }
     return LeaderRequests.flatMapEach(
         LeaderRequests.partitionList(queues, LockQueuesRequest.MAX_QUEUES),
         part ->
-            sendRequest(
-                    change,
-                    part.stream()
-                        .map(queue -> new CheckedQueue(queue, Handover.UNCHECKED))
-                        .toList(),
-                    0)
-                .thenCompose(response -> lockRefusedSuccessors(change, part, response)));
+            sendRequest(change, part).thenApply(response -> selectChanged(change, part, response)));
   }
 
-  /**
-   * Returns the changed {@code queues}, after it has checked the successors that {@code first}
-   * omits.
-   */
-  private CompletableFuture<List<LocalQueue>> lockRefusedSuccessors(
-      LockChange change, List<LocalQueue> queues, LockQueuesResponse first) {
-    Set<Integer> changedIds = new HashSet<>(first.queueIds());
-    long version = first.subscriptionVersion();
-    return LeaderRequests.flatMapEach(
-            queues.stream()
-                .filter(
-                    queue ->
-                        needsHandover(change, queue) && !changedIds.contains(queue.getQueueId()))
-                .toList(),
-            queue ->
-                checkHandover(change.group(), queue, version == LockQueuesResponse.NO_VERSION)
-                    .thenApply(
-                        handover ->
-                            handover == Handover.UNCHECKED
-                                ? List.<CheckedQueue>of()
-                                : List.of(new CheckedQueue(queue, handover))))
-        .thenCompose(checked -> omitOutdatedSuccessors(change, checked))
-        .thenCompose(
-            checked ->
-                checked.isEmpty()
-                    ? CompletableFuture.allOf()
-                    : sendRequest(change, checked, version)
-                        .thenAccept(second -> changedIds.addAll(second.queueIds())))
-        .thenApply(
-            _ -> {
-              if (queues.stream()
-                  .anyMatch(
-                      queue ->
-                          !changedIds.contains(queue.getQueueId())
-                              && needsHandover(change, queue))) {
-                scheduleRebalance(change.group());
-              }
-              return queues.stream()
-                  .filter(queue -> changedIds.contains(queue.getQueueId()))
-                  .toList();
-            });
-  }
-
-  private CompletableFuture<List<CheckedQueue>> omitOutdatedSuccessors(
-      LockChange change, List<CheckedQueue> successors) {
-    return admission
-        .discardOutdatedBuffers(
-            change.session(), change.group(), successors.stream().map(CheckedQueue::queue).toList())
-        .thenApply(
-            refusedIds ->
-                successors.stream()
-                    .filter(checked -> !refusedIds.contains(checked.queue().getQueueId()))
-                    .toList());
-  }
-
-  private static boolean needsHandover(LockChange change, LocalQueue queue) {
-    return !change.release() && HandoverGate.hasPredecessors(queue);
-  }
-
-  private CompletableFuture<Handover> checkHandover(
-      String group, LocalQueue queue, boolean isBelowVersion3) {
-    GroupQueue key = new GroupQueue(group, queue);
-    if (isBelowVersion3 && completeHandovers.contains(key)) {
-      return CompletableFuture.completedFuture(Handover.COMPLETE);
+  private List<LocalQueue> selectChanged(
+      LockChange change, List<LocalQueue> queues, LockQueuesResponse response) {
+    Set<Integer> changedIds = Set.copyOf(response.queueIds());
+    if (queues.stream()
+        .anyMatch(
+            queue -> !changedIds.contains(queue.getQueueId()) && mayBeWithheld(change, queue))) {
+      scheduleRebalance(change.group());
     }
-    return HandoverQuery.readStates(gateway.getCluster(), queue.topic(), queue.metadata(), group)
-        .thenApply(LockService::classifyHandover)
-        .exceptionally(_ -> Handover.UNCHECKED)
-        .thenApply(handover -> isBelowVersion3 ? rememberCompletion(key, handover) : handover);
+    return queues.stream().filter(queue -> changedIds.contains(queue.getQueueId())).toList();
   }
 
-  /** A node of an earlier release stops no pull, so only a complete handover allows a lock. */
-  private Handover rememberCompletion(GroupQueue key, Handover handover) {
-    if (handover != Handover.COMPLETE) {
-      return Handover.UNCHECKED;
-    }
-    if (completeHandovers.size() == MAX_REMEMBERED_HANDOVERS) {
-      completeHandovers.clear();
-    }
-    completeHandovers.add(key);
-    return handover;
-  }
-
-  private static Handover classifyHandover(List<HandoverState> states) {
-    if (states.stream().anyMatch(HandoverState::hasBacklog)) {
-      return Handover.UNCHECKED;
-    }
-    if (states.stream().anyMatch(state -> !state.unacknowledgedKeys().isEmpty())) {
-      return Handover.PENDING_KEYS;
-    }
-    return states.stream().allMatch(HandoverState::isComplete)
-        ? Handover.COMPLETE
-        : Handover.HELD_KEYS;
+  private static boolean mayBeWithheld(LockChange change, LocalQueue queue) {
+    return !change.release() && WithheldQueues.mayBeWithheld(queue);
   }
 
   private void scheduleRebalance(String group) {
-    if (groupsAwaitingHandover.add(group)) {
+    if (groupsAwaitingRetry.add(group)) {
       gateway
           .getRuntime()
           .schedule(
-              HANDOVER_RETRY_DELAY,
+              WITHHELD_RETRY_DELAY,
               () -> {
-                groupsAwaitingHandover.remove(group);
+                groupsAwaitingRetry.remove(group);
                 sessions.requestRebalance(group);
               });
     }
   }
 
   private CompletableFuture<LockQueuesResponse> sendRequest(
-      LockChange change, List<CheckedQueue> queues, long subscriptionVersion) {
+      LockChange change, List<LocalQueue> queues) {
     List<Integer> queueIds = new ArrayList<>();
     List<Successor> successors = new ArrayList<>();
     long requiredMetadataVersion = 0;
-    for (CheckedQueue checked : queues) {
-      LocalQueue queue = checked.queue();
+    for (LocalQueue queue : queues) {
       requiredMetadataVersion = Math.max(requiredMetadataVersion, queue.metadata().openedVersion());
-      if (needsHandover(change, queue) && subscriptionVersion != LockQueuesResponse.NO_VERSION) {
-        successors.add(new Successor(queue.getQueueId(), checked.handover()));
+      if (mayBeWithheld(change, queue)) {
+        successors.add(new Successor(queue.getQueueId(), Handover.UNCHECKED));
       } else {
         queueIds.add(queue.getQueueId());
       }
@@ -441,7 +335,7 @@ final class LockService {
             change.release(),
             queueIds,
             successors,
-            subscriptionVersion,
+            /* subscriptionVersion= */ 0,
             change.isFinal(),
             change.precedingPosition());
     return gateway

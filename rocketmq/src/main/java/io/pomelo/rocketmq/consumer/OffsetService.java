@@ -18,6 +18,7 @@ import io.pomelo.protocol.consumer.CommitOffsetsResponse;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.growth.UnconvertedQueues;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Queried;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Unstarted;
 import io.pomelo.rocketmq.consumer.OffsetCommitter.Origin;
@@ -32,7 +33,6 @@ import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SessionRegistry;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,15 +41,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 
 /** Reads, commits and resets the offsets of consumer groups, and reads those of queues. */
 final class OffsetService {
   /** A broadcast consumer that has not pulled here in this time is blocked, or uses a follower. */
   private static final Duration BROADCAST_ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(2);
-
-  /** A tool resets one broker group after another, and reaches the predecessors' in this time. */
-  private static final Duration OTHER_GROUPS_RESET_TIME = Duration.ofSeconds(5);
 
   /** An older message has waited behind a transaction, or its producer's clock is slow. */
   private static final long MAX_SEND_DURATION_MS = 1000;
@@ -146,26 +142,13 @@ final class OffsetService {
       announceReset(group, offsets.keySet());
       return CompletableFuture.allOf();
     }
-    CompletableFuture<?> reset;
-    if (plan.topic().sealedRanges().isEmpty()) {
-      moveMembers(group, offsets);
-      reset = committer.runBetweenCommits(group, () -> storeReset(plan, offsets.keySet()));
-    } else {
-      // This reset may be refused, or store lower offsets, so no member is moved before its end.
-      reset =
-          committer.runBetweenCommits(
-              group,
-              () ->
-                  storeReset(plan, offsets.keySet())
-                      .thenCompose(_ -> readStoredOffsets(plan, offsets))
-                      .thenAccept(stored -> moveMembers(group, stored)));
-    }
-    // A member that follows the reset locks its queues again, which must find the predecessors
-    // reset.
+    UnconvertedQueues.checkNone(plan.topic(), "a reset");
+    moveMembers(group, offsets);
+    CompletableFuture<?> reset =
+        committer.runBetweenCommits(group, () -> storeReset(plan, offsets.keySet()));
+    // A member that follows the reset locks its queues again, which must find them reset.
     var _ =
-        tracker
-            .withholdResets(group, reset.thenCompose(_ -> awaitOtherGroups(offsets.keySet())))
-            .thenRun(() -> announceReset(group, offsets.keySet()));
+        tracker.withholdResets(group, reset).thenRun(() -> announceReset(group, offsets.keySet()));
     return reset;
   }
 
@@ -173,38 +156,6 @@ final class OffsetService {
     for (ClientSession member : sessions.listConsumers(group)) {
       offsets.forEach((queue, offset) -> tracker.moveClient(member, group, queue, offset));
     }
-  }
-
-  /** Lowers {@code offsets} to the messages that the reset has kept for a sealed queue's keys. */
-  private CompletableFuture<Map<LocalQueue, Long>> readStoredOffsets(
-      ResetPlan plan, Map<LocalQueue, Long> offsets) {
-    return new LeaderRequests(gateway.getCluster())
-        .describeQueues(gateway.getGroupId(), plan.topic(), plan.consumerGroup())
-        .thenApply(
-            queues -> {
-              Map<Integer, Long> watermarksByQueueId =
-                  queues.stream()
-                      .filter(queue -> queue.watermark() != QueueDescription.NO_SUBSCRIPTION)
-                      .collect(
-                          Collectors.toMap(QueueDescription::queueId, QueueDescription::watermark));
-              Map<LocalQueue, Long> stored = new HashMap<>(offsets);
-              stored.replaceAll(
-                  (queue, offset) ->
-                      Math.min(
-                          offset, watermarksByQueueId.getOrDefault(queue.getQueueId(), offset)));
-              return stored;
-            });
-  }
-
-  private CompletableFuture<Void> awaitOtherGroups(Set<LocalQueue> queues) {
-    if (queues.stream()
-        .flatMap(queue -> queue.topic().listPredecessors(queue.metadata()).stream())
-        .allMatch(predecessor -> predecessor.groupId() == gateway.getGroupId())) {
-      return CompletableFuture.allOf();
-    }
-    CompletableFuture<Void> end = new CompletableFuture<>();
-    gateway.getRuntime().schedule(OTHER_GROUPS_RESET_TIME, () -> end.complete(null));
-    return end;
   }
 
   private void announceReset(String group, Set<LocalQueue> queues) {

@@ -94,7 +94,6 @@ final class OffsetTracker {
     position.openedVersion = origin.queue().metadata().openedVersion();
     position.reportedOffset = -1;
     position.hasQueried = true;
-    position.handedOverVersion = -1;
     position.isResuming = false;
     position.queriedProgress = null;
   }
@@ -144,7 +143,6 @@ final class OffsetTracker {
         && (isContinuation
             || (position.belongsTo(pull.getQueue()) && pull.getOffset() == progress.watermark()))) {
       pull.skipAcknowledged(progress);
-      position.hasSkippedAcknowledged = true;
     } else {
       position.queriedProgress = null;
     }
@@ -260,21 +258,6 @@ final class OffsetTracker {
         .exceptionally(_ -> false);
   }
 
-  /** Makes a push consumer discard its buffer of {@code queue}, and continue at {@code offset}. */
-  void discardBuffer(ClientSession session, String group, LocalQueue queue, long offset) {
-    // The client repeats a refused lock request, and can pause for 10 s at each reset request.
-    if (!(clientOffsets.findState(session, group, queue.getQueueId()) instanceof Reset reset)
-        || gateway.getMonotonicNanos() - reset.noticedNanos() > MAX_RENEWAL_INTERVAL_NANOS) {
-      moveClient(session, group, queue, offset);
-    }
-    sendReset(session, group, queue);
-  }
-
-  /** Returns whether the connection was granted the lock, and has not released it since. */
-  boolean hasLocked(ClientSession session, String group, LocalQueue queue) {
-    return positions.getPosition(session, group, queue).lockedNanos.isPresent();
-  }
-
   private void addPushCommit(Origin origin, Position position, long holderId, long offset) {
     if (position.isResuming) {
       committer.addResumption(origin, offset);
@@ -377,15 +360,6 @@ final class OffsetTracker {
         pull.setStopOffset(stopOffset);
       }
     }
-  }
-
-  /** Notes a pull of a sealed queue, and returns whether its offset differs from the last one's. */
-  boolean recordSealedPull(
-      ClientSession session, String group, LocalQueue queue, long clientOffset) {
-    Position position = positions.getPosition(session, group, queue);
-    boolean hasChanged = position.sealedPullOffset != clientOffset;
-    position.sealedPullOffset = clientOffset;
-    return hasChanged;
   }
 
   /** Notes the offset at which the response to {@code pull} lets the client continue. */
@@ -578,7 +552,6 @@ final class OffsetTracker {
     ConsumerData consumer = origin.session().findConsumer(origin.group());
     // A start would create a subscription, which a broadcast consumer never advances.
     if (consumer == null || !consumer.isClustering()) {
-      position.broadcastHandedOverVersion = -1;
       return;
     }
     if (!consumer.isPushConsumer()) {

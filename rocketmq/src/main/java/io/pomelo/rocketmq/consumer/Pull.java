@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +57,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   private boolean hasAdvanced;
   private boolean isDelayedByClient;
   private boolean isAtReservedMessage;
-  private IntPredicate pendingKeys = HandoverGate.NO_KEYS;
+  private boolean isWithheld;
 
   /** The next pull that waits in the same {@link QueueTail}. */
   @Nullable Pull nextWaiting;
@@ -137,9 +136,9 @@ final class Pull extends CompletableFuture<RemotingResponse> {
     return filterSource.getFilter(this);
   }
 
-  /** Stops the pull before a message whose key hash has low 32 bits that match {@code keys}. */
-  void setPendingKeys(IntPredicate keys) {
-    pendingKeys = keys;
+  /** With {@code isWithheld}, stops the pull before its first message. */
+  void setWithheld(boolean isWithheld) {
+    this.isWithheld = isWithheld;
   }
 
   /** Stops the pull before the message at {@code stopOffset}, as if that were reserved. */
@@ -237,11 +236,6 @@ final class Pull extends CompletableFuture<RemotingResponse> {
     return deadlineNanos;
   }
 
-  /** Ends the wait at most {@code maxWait}, which is positive, after the pull's arrival. */
-  void limitWait(Duration maxWait) {
-    deadlineNanos = arrivalNanos + Math.min(deadlineNanos - arrivalNanos, maxWait.toNanos());
-  }
-
   boolean isLongPoll() {
     return deadlineNanos != arrivalNanos;
   }
@@ -263,9 +257,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
       EncodedMessage message = candidates.get(i);
       int size = message.getBytes().length;
       isAtReservedMessage =
-          message.getOffset() == stopOffset
-              || pendingKeys.test((int) message.getKeyHash())
-              || filter.reserved().matches(message);
+          message.getOffset() == stopOffset || isWithheld || filter.reserved().matches(message);
       if (isAtReservedMessage
           || i == MAX_EXAMINED_COUNT
           || messages.size() == maxCount

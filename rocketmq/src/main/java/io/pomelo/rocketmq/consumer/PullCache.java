@@ -62,11 +62,10 @@ final class PullCache implements NodeListener {
   private int streamId = NO_STREAM;
   private int lastStreamId;
   private int spentCreditBytes;
-  private long sweptMetadataVersion;
 
   /**
-   * A waiting pull goes to {@code messageListener} when its tail grows or is sealed or its wait
-   * ends, or to {@code failureListener} when the stream ends.
+   * A waiting pull goes to {@code messageListener} when its tail grows or its wait ends, or to
+   * {@code failureListener} when the stream ends.
    */
   PullCache(
       Gateway gateway,
@@ -93,7 +92,7 @@ final class PullCache implements NodeListener {
         openStream();
       }
       tail = new QueueTail(queue, offsets.endOffset());
-      detectSeal(tail);
+
       tailsByQueueId.put(queue.getQueueId(), tail);
       updateStream(List.of(), List.of(new StreamQueue(queue.getQueueId(), 0, offsets.endOffset())));
       sweepTask.ensureScheduled();
@@ -200,15 +199,6 @@ final class PullCache implements NodeListener {
     cachedBytes -= evictionOrder.remove().evictMessage().getBytes().length + MESSAGE_OVERHEAD_BYTES;
   }
 
-  /** Returns true the first time that the cached metadata shows the tail's queue as sealed. */
-  private boolean detectSeal(QueueTail tail) {
-    if (tail.isSealed() || !gateway.isSealed(tail.getQueue())) {
-      return false;
-    }
-    tail.markSealed();
-    return true;
-  }
-
   /** Ends expired waits, and drops the messages and unused tails of the previous interval. */
   private boolean sweepTails() {
     while (evictionOrder.size() > addedSinceSweepCount) {
@@ -218,14 +208,12 @@ final class PullCache implements NodeListener {
     List<Integer> unusedQueueIds = new ArrayList<>();
     List<Pull> wokenPulls = new ArrayList<>();
     long nowNanos = gateway.getMonotonicNanos();
-    long metadataVersion = gateway.getCluster().getMetadataCache().getMetadata().getVersion();
-    boolean hasNewMetadata = metadataVersion != sweptMetadataVersion;
-    sweptMetadataVersion = metadataVersion;
+
     tailsByQueueId.forEach(
         (queueId, tail) -> {
           if (!tail.takeUsage()) {
             unusedQueueIds.add(queueId);
-          } else if ((hasNewMetadata && detectSeal(tail)) || tail.hasExpiredPull(nowNanos)) {
+          } else if (tail.hasExpiredPull(nowNanos)) {
             tail.drainWaitingPulls(wokenPulls::add);
           }
         });

@@ -57,8 +57,6 @@ final class PullService {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration REPLACED_QUEUES_WAIT = Duration.ofSeconds(1);
-  private static final Duration PREDECESSOR_WAIT = Duration.ofMillis(500);
-  private static final Duration FILTERED_PREDECESSOR_WAIT = Duration.ofSeconds(1);
 
   /** The share of the cache's size that allows for one more unanswered pull. */
   private static final int CACHE_BYTES_PER_PULL = 128;
@@ -213,20 +211,14 @@ final class PullService {
       position.skippedRangeCheck.checkReportedOffset(
           (startOffset, endOffset) -> skipUnselected(request, pull, startOffset, endOffset));
     }
-    CompletableFuture<Void> keys = HandoverGate.loadPendingKeys(gateway, pull, position);
-    CompletableFuture<Void> broadcastKeys =
-        broadcastStarts.loadPendingKeys(request, pull, position);
+    CompletableFuture<Void> permission = WithheldQueues.checkPull(gateway, pull);
     CompletableFuture<Void> progress = offsets.getTracker().loadProgress(pull);
-    if (seek == null
-        && correction == null
-        && keys == null
-        && broadcastKeys == null
-        && progress == null) {
+    if (seek == null && correction == null && permission == null && progress == null) {
       servePull(pull);
     } else {
       var _ =
           CompletableFuture.allOf(
-                  Stream.of(seek, correction, keys, broadcastKeys, progress)
+                  Stream.of(seek, correction, permission, progress)
                       .filter(Objects::nonNull)
                       .toArray(CompletableFuture<?>[]::new))
               .whenComplete(
@@ -270,25 +262,14 @@ final class PullService {
 
   /**
    * A lite-pull consumer blocks one of its few threads in each pull, and routes list replaced
-   * queues forever. All those of a topic therefore share one short wait. A broadcast push consumer
-   * notes that it is at a sealed queue's end only when a pull returns, and {@link
-   * BroadcastHandover} waits for that.
+   * queues forever. All those of a topic therefore share one short wait.
    */
   private Duration computeWait(
       RemotingRequest request, ClientSession session, @Nullable LocalQueue queue) {
     Duration wait = Pull.readWait(request);
-    if (queue != null && !queue.metadata().isSealed()) {
+    if ((queue != null && !queue.metadata().isSealed())
+        || Pull.isFromPushConsumer(request, session)) {
       return wait;
-    }
-    if (Pull.isFromPushConsumer(request, session)) {
-      boolean mayDelaySuccessors =
-          queue != null
-              && BroadcastStarts.isBroadcast(session, request)
-              && offsets
-                  .getTracker()
-                  .recordSealedPull(
-                      session, request.getGroup(), queue, request.getLong("queueOffset"));
-      return mayDelaySuccessors && PREDECESSOR_WAIT.compareTo(wait) < 0 ? PREDECESSOR_WAIT : wait;
     }
     LocalTopic topic = gateway.getTopic(request.getTopic());
     int replacedCount = topic.getQueues().getLast().getNumber() + 1 - topic.getOpenQueueCount();
@@ -381,25 +362,10 @@ final class PullService {
               Duration.ofNanos(Math.max(0, pull.getDeadlineNanos() - gateway.getMonotonicNanos())),
               () -> servePull(pull));
     } else {
-      if (tail.isSealed() && mayDelayHandover(pull)) {
-        pull.limitWait(FILTERED_PREDECESSOR_WAIT);
-      }
+
       tail.addWaitingPull(pull);
     }
     return true;
-  }
-
-  /**
-   * A push consumer's offset passes skipped messages only at an empty response that finds its
-   * buffer empty, and a sealed queue's successors wait for that. A broadcast consumer reports no
-   * offset.
-   */
-  private boolean mayDelayHandover(Pull pull) {
-    Position position = offsets.getTracker().getPosition(pull);
-    return pull.isFromPushConsumer()
-        && (position.hasSkippedAcknowledged
-            || !pull.getFilter().delivered().equals(TopicFilter.ALL))
-        && Math.max(0, position.reportedOffset) < pull.getOffset();
   }
 
   private CompletableFuture<Void> readInTurn(Pull pull) {

@@ -31,8 +31,6 @@ final class QueueTail {
   /** Whether a pull has used this tail since the last {@link #takeUsage}. */
   private boolean isUsed = true;
 
-  private boolean isSealed;
-
   QueueTail(LocalQueue queue, long offset) {
     this.queue = queue;
     startOffset = offset;
@@ -41,15 +39,6 @@ final class QueueTail {
 
   LocalQueue getQueue() {
     return queue;
-  }
-
-  /** Unlike the metadata of {@link #getQueue}, this includes a seal since the tail's creation. */
-  boolean isSealed() {
-    return isSealed;
-  }
-
-  void markSealed() {
-    isSealed = true;
   }
 
   long getEndOffset() {

@@ -18,12 +18,8 @@ import io.pomelo.client.SendResult;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionState;
-import io.pomelo.client.cluster.ClusterClient;
-import io.pomelo.client.consumer.source.HandoverQuery;
-import io.pomelo.client.runtime.ServerAddress;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.GrowthWait;
-import io.pomelo.protocol.growth.HandoverState;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.simulation.cluster.ClusterObserver;
@@ -248,33 +244,6 @@ class GrowthScenarioTest {
     scenario.runForMs(5000);
 
     assertThat(bodies).as("handled bodies").containsExactly("before", "after", "failing", "split");
-  }
-
-  @Test
-  void handoverQueryDoesNotNeedTheGroupOfACompletedHandover() {
-    splitAfterHandoverAndSourceOutage();
-    TopicMetadata metadata = scenario.awaitResult(admin.describeClusterAsync()).getTopic(NAME);
-    ClusterClient cluster =
-        new ClusterClient(
-            new ScriptedClient(scenario).process.getRuntime(),
-            scenario.cluster.getMachines().stream()
-                .map(machine -> ServerAddress.parse(machine.getConfig().clientAddress().toString()))
-                .toList(),
-            Duration.ofSeconds(10));
-
-    var states =
-        HandoverQuery.readStates(
-            cluster,
-            metadata,
-            metadata.listQueues().stream()
-                .filter(queue -> !queue.isSealed())
-                .findFirst()
-                .orElseThrow(),
-            NAME);
-    scenario.runForMs(5000);
-
-    assertThat(states).as("handover states").isCompleted();
-    assertThat(states.join()).map(HandoverState::isComplete).containsExactly(true, false);
   }
 
   /** The queue that is split keeps one failing message. */

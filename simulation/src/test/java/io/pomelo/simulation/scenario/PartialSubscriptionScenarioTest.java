@@ -504,7 +504,8 @@ class PartialSubscriptionScenarioTest {
   }
 
   private boolean hasSubscription(int groupId) {
-    return getLeader(groupId).getConsumers().findProgress(NAME, getQueueId(groupId)) != null;
+    return getLeader(groupId).getConsumers().getState().findProgress(NAME, getQueueId(groupId))
+        != null;
   }
 
   private void deleteInGroup(int groupId) {

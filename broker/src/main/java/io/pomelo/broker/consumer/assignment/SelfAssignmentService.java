@@ -25,7 +25,6 @@ import io.pomelo.protocol.consumer.CommitSource;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.LockQueuesRequest;
-import io.pomelo.protocol.consumer.LockQueuesRequest.Handover;
 import io.pomelo.protocol.consumer.LockQueuesRequest.Successor;
 import io.pomelo.protocol.consumer.LockQueuesResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
@@ -35,7 +34,6 @@ import io.pomelo.protocol.consumer.ReportMembersRequest.MemberCount;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.inspection.SubscriptionId;
-import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.util.ArrayDeque;
@@ -115,7 +113,11 @@ public final class SelfAssignmentService {
         LockQueuesRequest::decode,
         (request, lock) -> {
           lock.queueIds().forEach(queueId -> checkSubscriptionKnown(lock.consumerGroup(), queueId));
-          proposeRequest(request, CommandType.LOCK_QUEUES, lock, lock.requiredMetadataVersion());
+          proposeRequest(
+              request,
+              CommandType.LOCK_QUEUES,
+              state.getMigration().prepareLocks(lock),
+              lock.requiredMetadataVersion());
         });
     dispatcher.registerCommandHandler(
         CommandType.COMMIT_OFFSETS, command -> applyRequest(command, this::commitOffsets));
@@ -400,44 +402,16 @@ public final class SelfAssignmentService {
         changedQueueIds, directory.getSubscriptionVersion(), command.position());
   }
 
-  /** Returns whether the predecessors' progress allows the lock, and stores a completion. */
   private boolean admitSuccessor(LockQueuesRequest request, Successor successor) {
-    int queueId = successor.queueId();
     Subscription subscription =
-        findAvailableSubscription(request.consumerGroup(), queueId, request.holderId());
-    if (subscription == null) {
-      return false;
-    }
-    SubscriptionId id =
-        new SubscriptionId(request.consumerGroup(), subscription.getQueues().getTopicId());
-    boolean isRenewal =
-        findLock(subscription, queueId) != null
-            && !subscription.getSelfAssignment().isReset(queueId);
-    // During a suspension, a reset may have reached this queue, but not yet its predecessors.
-    if (!isRenewal
-        && state.getSuspensions().stream()
-            .anyMatch(suspension -> suspension.subscription().equals(id))) {
-      return false;
-    }
-    boolean isCurrent =
-        directory.getVersionsByTopicId().getOrDefault(id.topicId(), 0L)
-            <= request.subscriptionVersion();
-    int slot = directory.getSlot(queueId);
-    if (isCurrent && successor.handover() == Handover.COMPLETE) {
-      subscription.getProgress().setHandoverComplete(slot, true);
-    }
-    return switch (successor.handover()) {
-      case UNCHECKED -> subscription.getProgress().isHandoverComplete(slot);
-      case PENDING_KEYS -> isRenewal;
-      case HELD_KEYS, COMPLETE -> isRenewal || isCurrent;
-    };
+        findAvailableSubscription(request.consumerGroup(), successor.queueId(), request.holderId());
+    return subscription != null
+        && state.getMigration().admitSuccessor(subscription, request, successor);
   }
 
   private boolean acquireLock(String consumerGroup, int queueId, QueueLock lock) {
     Subscription subscription = findAvailableSubscription(consumerGroup, queueId, lock.holderId());
-    if (subscription != null
-        && hasFormatVersion3()
-        && awaitsSuccessorRelease(subscription, queueId)) {
+    if (subscription != null && !state.getMigration().admitLock(subscription, queueId)) {
       return false;
     }
     if (subscription != null) {
@@ -454,25 +428,6 @@ public final class SelfAssignmentService {
           .setLock(queueId, new QueueLock(lock.holderId(), sequence, lock.renewedPosition()));
     }
     return subscription != null;
-  }
-
-  /** The holder of a successor's lock runs its old buffer until it has confirmed the reset. */
-  private boolean awaitsSuccessorRelease(Subscription subscription, int queueId) {
-    SelfAssignment assignment = subscription.getSelfAssignment();
-    if (!assignment.isReset(queueId)) {
-      return false;
-    }
-    TopicMetadata topic = Objects.requireNonNull(queueTable.findTopic(queueId));
-    QueueMetadata queue = topic.findQueue(context.groupId(), queueId);
-    return queue != null
-        && queue.isSealed()
-        && topic.listQueues(context.groupId()).stream()
-            .anyMatch(
-                other ->
-                    other.openedVersion() > queue.openedVersion()
-                        && other.hashRange().findOverlap(queue.hashRange()) != null
-                        && assignment.isReset(other.queueId())
-                        && findLock(subscription, other.queueId()) != null);
   }
 
   private boolean releaseLock(LockQueuesRequest request, int queueId) {

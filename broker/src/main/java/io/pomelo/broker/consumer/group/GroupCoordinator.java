@@ -1,13 +1,12 @@
 package io.pomelo.broker.consumer.group;
 
 import io.netty.buffer.ByteBuf;
-import io.pomelo.broker.consumer.assignment.SuspensionService;
 import io.pomelo.broker.consumer.membership.FailureReports;
 import io.pomelo.broker.consumer.membership.LeaseTable;
 import io.pomelo.broker.consumer.progress.ChangeFence;
 import io.pomelo.broker.consumer.progress.ExpiredOffsets;
-import io.pomelo.broker.consumer.progress.SkippedCalls;
 import io.pomelo.broker.consumer.progress.SubscriptionEditor;
+import io.pomelo.broker.consumer.state.AssignmentReader;
 import io.pomelo.broker.consumer.state.ConsumerGroup;
 import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.Member;
@@ -68,8 +67,7 @@ public final class GroupCoordinator {
   private final SubscriptionSynchronizer synchronizer;
   private final LeaseTable leases;
   private final GroupInspector inspector;
-  private final SuspensionService assignmentSuspensions;
-  private final SkippedCalls skippedCalls;
+  private final SubscriptionEditor editor;
   private final ChangeFence changeFence = new ChangeFence();
   private final Dispatcher dispatcher;
 
@@ -121,14 +119,12 @@ public final class GroupCoordinator {
     dispatcher.registerCommandHandler(CommandType.RESUME_MEMBER, this::applyResumption);
     FailureReports reports = new FailureReports(context.clock());
     inspector = new GroupInspector(dispatcher, state, leases, reports, expiredOffsets);
-    assignmentSuspensions = new SuspensionService(context, state);
-    skippedCalls = new SkippedCalls(clock);
-    new SubscriptionEditor(proposer, state, reports, skippedCalls, changeFence)
-        .registerHandlers(dispatcher);
+    editor = new SubscriptionEditor(proposer, state, reports, changeFence);
+    editor.registerHandlers(dispatcher);
   }
 
-  public SkippedCalls getSkippedCalls() {
-    return skippedCalls;
+  public SubscriptionEditor getEditor() {
+    return editor;
   }
 
   public List<GroupDelivery> listDeliveries(
@@ -143,7 +139,6 @@ public final class GroupCoordinator {
   public void poll() {
     if (log.isLeader()) {
       leases.expireLeases(this::proposeExpiry);
-      assignmentSuspensions.expireLeases();
       if (clock.getMonotonicNanos() - nextSilenceCheckNanos >= 0) {
         nextSilenceCheckNanos = clock.getMonotonicNanos() + SILENCE_CHECK_INTERVAL_NANOS;
         leases.listSilentMembershipIds().stream()
@@ -167,7 +162,6 @@ public final class GroupCoordinator {
 
   public void onLeadershipLost() {
     leases.clearLeases();
-    assignmentSuspensions.onLeadershipLost();
     expiredMembershipIds.clear();
     suspendingMembershipIds.clear();
   }
@@ -221,7 +215,7 @@ public final class GroupCoordinator {
     // The consumer has already started, so it has lost its subscription or is late in this group.
     boolean isLate = timedJoin.startAgeMs() > 0 && log.getFormatVersion() >= FormatVersion.V2;
     if (log.isLeader() && startsAtLatest(join) && timedJoin.startAgeMs() == 0) {
-      synchronizer.getLatestStarts().checkNoHeldKeys(join);
+      state.getMigration().checkLatestStart(join);
     }
     if (log.isLeader() && startsAtLatest(join) && (isLate || synchronizer.hasOtherGroups())) {
       OptionalLong startMs =
@@ -294,7 +288,7 @@ public final class GroupCoordinator {
         confirmed -> {
           confirmingMembershipIds.remove(heartbeat.membershipId());
           if (confirmed && log.isLeader()) {
-            renewLease(request, heartbeat.membershipId(), heartbeat.knownVersion());
+            renewLease(request, heartbeat);
           } else {
             request.sendError(
                 ErrorCode.NOT_LEADER,
@@ -305,7 +299,8 @@ public final class GroupCoordinator {
   }
 
   /** Answers a request for which a majority has confirmed this leader since the request arrived. */
-  private void renewLease(Request request, long membershipId, int knownVersion) {
+  private void renewLease(Request request, HeartbeatRequest heartbeat) {
+    long membershipId = heartbeat.membershipId();
     Member member = state.findMember(membershipId);
     if (member == null
         || expiredMembershipIds.contains(membershipId)
@@ -317,7 +312,7 @@ public final class GroupCoordinator {
           "membership " + membershipId + " was suspended after this request arrived");
     } else {
       leases.startLease(member, request.connection());
-      request.sendResponse(member.getAssignmentSince(knownVersion, state.getMetadataVersion()));
+      request.sendResponse(new AssignmentReader(state, member).createUpdate(heartbeat));
     }
   }
 
@@ -348,10 +343,10 @@ public final class GroupCoordinator {
       command.sendError(refusal.getErrorCode(), refusal.getMessage());
       return true;
     }
-    Member member = state.joinGroup(join, dispatcher.getCommandPosition());
+    Member member = state.joinGroup(join);
     leases.resumeMember(member);
     if (command.request() != null) {
-      renewLease(command.request(), member.getMembershipId(), 0);
+      renewLease(command.request(), new HeartbeatRequest(member.getMembershipId(), 0));
     }
     return true;
   }
@@ -374,7 +369,7 @@ public final class GroupCoordinator {
       leases.resumeMember(member);
     }
     if (command.request() != null) {
-      renewLease(command.request(), heartbeat.membershipId(), heartbeat.knownVersion());
+      renewLease(command.request(), heartbeat);
     }
     return true;
   }

@@ -22,8 +22,9 @@ public final class ChangeFence {
   private static final int MAX_RECENT_CHANGES = 256;
 
   /** A client before version 0.3 sends no {@code token}. */
-  record FencedRequest<T>(T body, @Nullable FencingToken token) {
-    static <T> Function<ByteBuf, FencedRequest<T>> createDecoder(Function<ByteBuf, T> bodyDecoder) {
+  public record FencedRequest<T>(T body, @Nullable FencingToken token) {
+    public static <T> Function<ByteBuf, FencedRequest<T>> createDecoder(
+        Function<ByteBuf, T> bodyDecoder) {
       return source ->
           new FencedRequest<>(
               bodyDecoder.apply(source), source.isReadable() ? FencingToken.decode(source) : null);
@@ -69,7 +70,8 @@ public final class ChangeFence {
    * Records a change, or throws STALE_EPOCH. A handler that proposes it later must first run the
    * result, which throws if another change has overtaken it.
    */
-  Runnable admitChange(@Nullable FencingToken token, SubscriptionId subscription, int... queueIds) {
+  public Runnable admitChange(
+      @Nullable FencingToken token, SubscriptionId subscription, int... queueIds) {
     Change change = new Change(subscription, queueIds);
     if (token != null) {
       checkToken(token, change);

@@ -14,14 +14,12 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.PomeloException;
-import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
-import io.pomelo.protocol.inspection.ResetQueueRequest;
 import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.BacklogPolicy;
@@ -41,27 +39,20 @@ import java.util.TreeSet;
  */
 public final class SubscriptionEditor {
 
-  private static final int MAX_ACTIVE_SCANS = 16;
-
   private final Proposer proposer;
   private final GroupState state;
   private final GroupDirectory directory;
   private final FailureReports reports;
-  private final SkippedCalls skippedCalls;
   private final ChangeFence fence;
-  private int activeScanCount;
 
   public SubscriptionEditor(
-      Proposer proposer,
-      GroupState state,
-      FailureReports reports,
-      SkippedCalls skippedCalls,
-      ChangeFence fence) {
+      Proposer proposer, GroupState state, FailureReports reports, ChangeFence fence) {
+
     this.fence = fence;
     this.proposer = proposer;
     this.state = state;
     this.reports = reports;
-    this.skippedCalls = skippedCalls;
+
     directory = state.getDirectory();
   }
 
@@ -78,13 +69,13 @@ public final class SubscriptionEditor {
         FrameType.DELETE_SUBSCRIPTION,
         FencedRequest.createDecoder(SubscriptionId::decode),
         this::handleDeletion);
-    dispatcher.registerLeaderHandler(
-        FrameType.RESET_QUEUE,
-        FencedRequest.createDecoder(ResetQueueRequest::decode),
-        this::handleQueueReset);
-    dispatcher.registerCommandHandler(CommandType.REPLACE_PROGRESS, this::applyReplacement);
+
     dispatcher.registerCommandHandler(CommandType.CHANGE_PROGRESS, this::applyChange);
     dispatcher.registerCommandHandler(CommandType.DELETE_SUBSCRIPTION, this::applyDeletion);
+  }
+
+  public ChangeFence getFence() {
+    return fence;
   }
 
   private void handleDeletion(Request request, FencedRequest<SubscriptionId> fenced) {
@@ -182,12 +173,16 @@ public final class SubscriptionEditor {
       return true;
     }
     if (change.action() != Action.REDELIVER) {
-      change
-          .offsets()
-          .forEach(
-              target ->
-                  trackSkippedCalls(
-                      change.subscription(), change.action(), target, renewsAssignments));
+      for (QueueOffset target : change.offsets()) {
+        state
+            .getMigration()
+            .onSkipping(
+                subscription,
+                change.action(),
+                target,
+                renewsAssignments,
+                () -> isReportedByOwner(change.subscription(), target));
+      }
     }
     boolean keepsHandovers =
         change.action() != Action.RESET && state.getFormatVersion() >= FormatVersion.V3;
@@ -213,130 +208,7 @@ public final class SubscriptionEditor {
     return true;
   }
 
-  /**
-   * Call this before the progress changes. The owner of a sealed queue shows that the calls of the
-   * skipped messages have ended by releasing the queue or, if it keeps its assignment, by its
-   * reports.
-   */
-  private void trackSkippedCalls(
-      SubscriptionId id, Action action, QueueOffset target, boolean renewsAssignment) {
-    Subscription subscription = getSubscription(id, /* createsSubscription= */ false);
-    int queueId = target.queueId();
-    int slot = directory.getSlot(queueId);
-    QueueProgress previous = subscription.getProgress().getProgress(slot);
-    boolean skipsMessage =
-        action == Action.RESET
-            ? target.offset() > previous.watermark()
-            : !previous.containsOffset(target.offset());
-    if (!skipsMessage
-        || !state.getQueueTable().getSeals().isSealed(queueId)
-        || subscription.getOwnership().findOwner(slot) == null) {
-      return;
-    }
-    // Below format version 3, applying the command must revoke nothing, so only the timeout
-    // remains.
-    boolean revokesQueue = renewsAssignment && state.getFormatVersion() >= FormatVersion.V3;
-    if (revokesQueue) {
-      subscription.getOwnership().revokeQueue(slot);
-    }
-    skippedCalls.addSkip(
-        id.consumerGroup(),
-        queueId,
-        action == Action.RESET
-            ? current -> previous.truncateAt(current.watermark())
-            : current -> current.withoutOffsets(new TreeSet<>(List.of(target.offset()))),
-        renewsAssignment
-            ? () -> !revokesQueue || isRevoked(id, queueId)
-            : () -> isReportedByOwner(id, target));
-  }
-
-  private boolean isRevoked(SubscriptionId id, int queueId) {
-    Subscription subscription = directory.findSubscription(id);
-    return subscription != null
-        && containsQueue(subscription, queueId)
-        && subscription.getOwnership().isRevoked(directory.getSlot(queueId));
-  }
-
-  private void handleQueueReset(Request request, FencedRequest<ResetQueueRequest> fenced) {
-    ResetQueueRequest reset = fenced.body();
-    state.checkFormatVersion(FrameType.RESET_QUEUE, FormatVersion.V3);
-    TopicMetadata topic = state.getQueueTable().findTopic(reset.start().queueId());
-    if (topic == null || topic.topicId() != reset.subscription().topicId()) {
-      throw newForeignQueueException(reset.start().queueId());
-    }
-    checkOffsetRange(Action.RESET, reset.start());
-    if (activeScanCount == MAX_ACTIVE_SCANS) {
-      throw new PomeloException(
-          ErrorCode.OVERLOADED,
-          "the leader has reached the limit of " + MAX_ACTIVE_SCANS + " concurrent queue resets");
-    }
-    Runnable fenceCheck =
-        fence.admitChange(fenced.token(), reset.subscription(), reset.start().queueId());
-    activeScanCount++;
-    new KeyReplayScan(
-            state.getIndexStore(),
-            reset.start(),
-            reset.replayedKeys(),
-            progress -> {
-              activeScanCount--;
-              if (reset.isDryRun()) {
-                request.sendResponse(body -> Wire.writeVarLong(body, progress.getEndOffset()));
-                return;
-              }
-              ProgressReplacement replacement =
-                  new ProgressReplacement(
-                      reset.subscription(),
-                      reset.start(),
-                      progress,
-                      /* isReset= */ true,
-                      reset.layoutVersion());
-              request.runOrRefuse(
-                  () -> {
-                    fenceCheck.run();
-                    proposer.proposeRequest(request, CommandType.REPLACE_PROGRESS, replacement);
-                  });
-            },
-            failure -> {
-              activeScanCount--;
-              request.sendError(ErrorCode.STORAGE_FAILURE, String.valueOf(failure.getMessage()));
-            })
-        .startScan();
-  }
-
-  private boolean applyReplacement(Command command) {
-    ProgressReplacement replacement = ProgressReplacement.decode(command.body());
-    SubscriptionId id = replacement.subscription();
-    QueueOffset start = replacement.start();
-    if (!replacement.isReset()
-        && state.getWatermark(id.consumerGroup(), start.queueId()) != start.offset()) {
-      return true;
-    }
-    Subscription subscription;
-    try {
-      checkLayout(id, replacement.layoutVersion());
-      subscription = getSubscription(id, /* createsSubscription= */ replacement.isReset());
-      checkOffset(subscription, Action.RESET, start);
-    } catch (PomeloException refusal) {
-      command.sendError(refusal.getErrorCode(), refusal.getMessage());
-      return true;
-    }
-    int slot = directory.getSlot(start.queueId());
-    QueueProgress progress = replacement.progress();
-    trackSkippedCalls(id, Action.RESET, start, /* renewsAssignment= */ true);
-    subscription.setProgress(slot, new QueueProgress(progress.watermark(), List.of()));
-    // The merge keeps the lowest ranges for which the consumer group has memory.
-    subscription.mergeProgress(slot, progress.watermark(), progress.ranges(), FormatVersion.V3);
-    directory.incrementSubscriptionVersion(id.topicId());
-    if (replacement.isReset()) {
-      subscription.getSelfAssignment().markReset(start.queueId());
-      state.getRegistry().recordReset(id);
-    }
-    state.renewAssignments(subscription, List.of(slot));
-    command.sendResponse(Encodable.EMPTY);
-    return true;
-  }
-
-  private Subscription getSubscription(SubscriptionId id, boolean createsSubscription) {
+  public Subscription getSubscription(SubscriptionId id, boolean createsSubscription) {
     Subscription subscription = directory.findSubscription(id);
     if (subscription == null && !createsSubscription) {
       throw new PomeloException(
@@ -349,8 +221,8 @@ public final class SubscriptionEditor {
         : subscription;
   }
 
-  /** A sender that does not know a successor neither suspends it nor moves it back. */
-  private void checkLayout(SubscriptionId id, long layoutVersion) {
+  /** A sender that does not know a queue would leave that queue's keys unchanged. */
+  public void checkLayout(SubscriptionId id, long layoutVersion) {
     TopicMetadata topic = state.getQueueTable().findTopicById(id.topicId());
     if (topic != null && topic.hasQueueOpenedAfter(layoutVersion)) {
       throw new PomeloException(
@@ -364,19 +236,19 @@ public final class SubscriptionEditor {
     return subscription.getQueues().equals(directory.findTopicOfQueue(queueId));
   }
 
-  private void checkOffset(Subscription subscription, Action action, QueueOffset target) {
+  public void checkOffset(Subscription subscription, Action action, QueueOffset target) {
     if (!containsQueue(subscription, target.queueId())) {
       throw newForeignQueueException(target.queueId());
     }
     checkOffsetRange(action, target);
   }
 
-  private static PomeloException newForeignQueueException(int queueId) {
+  public static PomeloException newForeignQueueException(int queueId) {
     return new PomeloException(
         ErrorCode.INVALID_ARGUMENT, "queue id " + queueId + " does not belong to the subscription");
   }
 
-  private void checkOffsetRange(Action action, QueueOffset target) {
+  public void checkOffsetRange(Action action, QueueOffset target) {
     long maxOffset =
         state.getIndexStore().getEndOffset(target.queueId()) - (action == Action.RESET ? 0 : 1);
     if (target.offset() < 0 || target.offset() > maxOffset) {

@@ -12,7 +12,6 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** The replicated set of suspensions. A subscription that has one is granted no queue. */
 public final class AssignmentSuspensions {
@@ -59,11 +58,8 @@ public final class AssignmentSuspensions {
   }
 
   boolean isSuspended(SubscriptionId id) {
-    return !suspensions.isEmpty() && streamSuspensions(id).findAny().isPresent();
-  }
-
-  Stream<Suspension> streamSuspensions(SubscriptionId id) {
-    return suspensions.stream().filter(suspension -> suspension.subscription().equals(id));
+    return !suspensions.isEmpty()
+        && suspensions.stream().anyMatch(suspension -> suspension.subscription().equals(id));
   }
 
   void captureCheckpoint(CheckpointBuilder builder) {

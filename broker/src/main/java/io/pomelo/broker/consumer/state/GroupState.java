@@ -16,12 +16,9 @@ import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.growth.CompleteHandoversRequest;
-import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.inspection.SubscriptionHistory.Start;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.QueueIds;
-import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
@@ -60,6 +57,7 @@ public final class GroupState {
   private final JoinValidator joinValidator;
   private final QueueAssigner assigner;
   private final List<AssignmentListener> listeners = new ArrayList<>();
+  private @Nullable MigrationRules migration;
 
   public GroupState(BrokerContext context, Checkpoint checkpoint, QueueTable queueTable) {
     brokerGroupId = context.groupId();
@@ -71,8 +69,8 @@ public final class GroupState {
     assigner =
         new QueueAssigner(
             subscription ->
-                registry.getProvisionalIds().contains(getId(subscription))
-                    || suspensions.isSuspended(getId(subscription)));
+                registry.getProvisionalIds().contains(subscription.getId())
+                    || suspensions.isSuspended(subscription.getId()));
     this.queueTable = queueTable;
     indexStore = queueTable.getIndexStore();
     directory = GroupCheckpoint.restoreDirectory(checkpoint, queueTable, brokerGroupId);
@@ -82,6 +80,15 @@ public final class GroupState {
   /** Returns the message that accompanies {@link ErrorCode#UNKNOWN_MEMBER}. */
   public static String describeUnknownMember(long membershipId) {
     return "membership " + membershipId + " does not exist: the consumer left or its lease expired";
+  }
+
+  /** Call this before the first command is applied. */
+  public void setMigration(MigrationRules migration) {
+    this.migration = migration;
+  }
+
+  public MigrationRules getMigration() {
+    return Objects.requireNonNull(migration);
   }
 
   public void addListener(AssignmentListener listener) {
@@ -111,7 +118,7 @@ public final class GroupState {
     directory.getVersionsByTopicId().clear();
     directory
         .listSubscriptions()
-        .forEach(subscription -> registry.recordExistence(getId(subscription)));
+        .forEach(subscription -> registry.recordExistence(subscription.getId()));
   }
 
   /** Returns the topics whose subscriptions have changed since {@code subscriptionVersion}. */
@@ -191,44 +198,6 @@ public final class GroupState {
     return subscription == null
         ? null
         : subscription.getProgress().getProgress(directory.getSlot(queueId));
-  }
-
-  /** Returns whether {@code StartAligner} may still move the group's progress in the queue back. */
-  public boolean awaitsAlignment(String consumerGroup, int queueId) {
-    TopicQueues topic = directory.findTopicOfQueue(queueId);
-    return topic != null
-        && suspensions
-            .streamSuspensions(new SubscriptionId(consumerGroup, topic.getTopicId()))
-            .anyMatch(Suspension::awaitsAlignment);
-  }
-
-  /**
-   * Returns whether the group is known to have finished the queue's predecessors. During a
-   * suspension they may already have moved back, and format version 2 has no suspensions.
-   */
-  public boolean isHandoverComplete(String consumerGroup, int queueId) {
-    TopicQueues topic = directory.findTopicOfQueue(queueId);
-    if (topic == null || getFormatVersion() < FormatVersion.V3) {
-      return false;
-    }
-    SubscriptionId id = new SubscriptionId(consumerGroup, topic.getTopicId());
-    Subscription subscription = directory.findSubscription(id);
-    return subscription != null
-        && subscription.getProgress().isHandoverComplete(directory.getSlot(queueId))
-        && suspensions.streamSuspensions(id).findAny().isEmpty();
-  }
-
-  /** Returns when the group's subscription to the queue began at the latest, or Long.MAX_VALUE. */
-  public long getLatestStartMs(String consumerGroup, int queueId) {
-    TopicQueues topic = directory.findTopicOfQueue(queueId);
-    if (topic == null) {
-      return Long.MAX_VALUE;
-    }
-    SubscriptionHistory history =
-        registry.getEntry(new SubscriptionId(consumerGroup, topic.getTopicId())).history();
-    return history.hasCurrentStart() && history.start() == Start.LATEST
-        ? history.createdMs()
-        : Long.MAX_VALUE;
   }
 
   /** Returns whether the membership is gone for good, as opposed to current or not yet applied. */
@@ -384,29 +353,6 @@ public final class GroupState {
     publishChanges();
   }
 
-  /**
-   * Suspends a subscription for {@code StartAligner} if its start skips messages of a successor.
-   */
-  public void requireAlignment(Subscription subscription, long commandPosition) {
-    if (getFormatVersion() >= FormatVersion.V3 && !listSkippedSuccessors(subscription).isEmpty()) {
-      setSuspended(new Suspension(getId(subscription), -commandPosition), true);
-    }
-  }
-
-  /** Lists the queues that have a predecessor, and a watermark above 0. */
-  public List<QueueMetadata> listSkippedSuccessors(Subscription subscription) {
-    TopicMetadata topic =
-        Objects.requireNonNull(queueTable.findTopicById(subscription.getQueues().getTopicId()));
-    return topic.sealedRanges().isEmpty()
-        ? List.of()
-        : topic.listQueues(brokerGroupId).stream()
-            .filter(
-                queue ->
-                    subscription.getProgress().getWatermark(directory.getSlot(queue.queueId())) > 0)
-            .filter(topic::hasPredecessors)
-            .toList();
-  }
-
   public long getMetadataVersion() {
     return queueTable.getMetadata().getVersion();
   }
@@ -419,37 +365,6 @@ public final class GroupState {
         : topic.getSubscriptions().stream()
             .map(subscription -> subscription.getGroup().getName())
             .toList();
-  }
-
-  /**
-   * Creates a subscription that existed before the topic's queues here, unless a join already has,
-   * or it was deleted after {@code usedMs}. That is 0 if it is unknown.
-   */
-  public void inheritSubscription(SubscriptionId id, long usedMs) {
-    SubscriptionHistory history = registry.getEntry(id).history();
-    if (directory.findSubscription(id) == null && (usedMs == 0 || usedMs > history.deletedMs())) {
-      createSubscription(id, StartPosition.EARLIEST);
-      registry.putHistory(
-          history.withUse(Math.max(usedMs, SubscriptionRegistry.UNKNOWN_USE_MS)), 0);
-    }
-  }
-
-  public void completeHandovers(CompleteHandoversRequest request) {
-    Member member = directory.findMember(request.membershipId());
-    if (member == null) {
-      return;
-    }
-    for (int queueId : request.queueIds()) {
-      Subscription subscription = directory.findSubscription(member.getGroup(), queueId);
-      if (subscription != null) {
-        int slot = directory.getSlot(queueId);
-        OwnershipTable ownership = subscription.getOwnership();
-        if (ownership.isOwnedBy(slot, member)
-            && ownership.getEpoch(slot) <= request.knownVersion()) {
-          subscription.getProgress().setHandoverComplete(slot, true);
-        }
-      }
-    }
   }
 
   public @Nullable Member findMember(long membershipId) {
@@ -565,7 +480,7 @@ public final class GroupState {
   }
 
   /** Applies a join that has passed {@link #checkJoin}. */
-  public Member joinGroup(JoinGroupRequest request, long commandPosition) {
+  public Member joinGroup(JoinGroupRequest request) {
     ConsumerGroup group = directory.getOrAddGroup(request.consumerGroup());
     Member member = group.findMember(request.memberId());
     if (member == null) {
@@ -584,7 +499,7 @@ public final class GroupState {
         subscription = createSubscription(id, request.startPosition());
         registry.recordCreation(
             id, request.startPosition() == StartPosition.LATEST ? Start.LATEST : Start.EARLIEST);
-        requireAlignment(subscription, commandPosition);
+        getMigration().onStarted(subscription);
       } else if (subscription.getMembers().isEmpty()) {
         registry.recordUse(id);
         if (subscription.getConditionHash() != topic.conditionHash()) {
@@ -663,11 +578,6 @@ public final class GroupState {
     subscriptionsWithReleases.forEach(assigner::rebalanceQueues);
     publishChanges();
     return new CommitProgressResponse(rejectedQueueIds);
-  }
-
-  private static SubscriptionId getId(Subscription subscription) {
-    return new SubscriptionId(
-        subscription.getGroup().getName(), subscription.getQueues().getTopicId());
   }
 
   /** The caller has checked the limits, and records the creation in the registry. */

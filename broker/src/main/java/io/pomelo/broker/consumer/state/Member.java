@@ -43,7 +43,7 @@ public final class Member {
     return memberId;
   }
 
-  ConsumerGroup getGroup() {
+  public ConsumerGroup getGroup() {
     return group;
   }
 
@@ -58,7 +58,7 @@ public final class Member {
   }
 
   /** Returns the assignment version, which is also the epoch of the newest grants. */
-  int getVersion() {
+  public int getVersion() {
     return version;
   }
 

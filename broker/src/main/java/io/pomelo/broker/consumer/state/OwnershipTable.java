@@ -83,7 +83,7 @@ public final class OwnershipTable implements Encodable {
     return owners[slot];
   }
 
-  boolean isOwnedBy(int slot, Member member) {
+  public boolean isOwnedBy(int slot, Member member) {
     return member.equals(owners[slot]);
   }
 
@@ -91,7 +91,7 @@ public final class OwnershipTable implements Encodable {
     return (int) Arrays.stream(owners).filter(Objects::nonNull).count();
   }
 
-  int getEpoch(int slot) {
+  public int getEpoch(int slot) {
     return epochs[slot];
   }
 

@@ -3,6 +3,7 @@ package io.pomelo.broker.consumer.state;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.memory.MemoryUse;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,6 +39,10 @@ public final class Subscription {
 
   public ConsumerGroup getGroup() {
     return group;
+  }
+
+  public SubscriptionId getId() {
+    return new SubscriptionId(group.getName(), queues.getTopicId());
   }
 
   public TopicQueues getQueues() {

@@ -9,14 +9,12 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.consumer.FindStartOffsetsRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.inspection.SubscriptionHistory.Start;
@@ -44,7 +42,6 @@ public final class LatestStarts {
   private final GroupState state;
   private final SubscriptionMerger merger;
   private final SubscriptionHorizon horizon;
-  private final SealedHoldMonitor holdMonitor;
   private final ArrayDeque<PendingJoin> pendingJoins = new ArrayDeque<>();
   private final ArrayDeque<PendingQuery> pendingQueries = new ArrayDeque<>();
 
@@ -57,9 +54,7 @@ public final class LatestStarts {
     this.state = state;
     this.merger = merger;
     this.horizon = horizon;
-    // Every group of a topic must refuse a start, or the others would copy its subscription.
-    holdMonitor =
-        new SealedHoldMonitor(context, state.getQueueTable(), /* includesAllSealedQueues= */ true);
+
     context.dispatcher().registerCommandHandler(CommandType.CONFIRM_START, this::applyConfirmation);
     context
         .dispatcher()
@@ -73,33 +68,6 @@ public final class LatestStarts {
         Math.max(
             context.log().getMajorityWallTimeMs(), context.dispatcher().getCommandTimestampMs());
     return Math.max(0, nowMs - ageMs);
-  }
-
-  void pollHolds(NodeRequestSender sender) {
-    if (context.log().isLeader() && state.getFormatVersion() < FormatVersion.V3) {
-      holdMonitor.poll(sender);
-    }
-  }
-
-  /**
-   * Throws the retryable OVERLOADED if a new subscription of {@code join} may need {@link
-   * StartAligner}, whose commands require format version 3.
-   */
-  public void checkNoHeldKeys(JoinGroupRequest join) {
-    for (TopicSubscription requested : join.topics()) {
-      int topicId = requested.topicId();
-      if (state.getFormatVersion() < FormatVersion.V3
-          && state
-                  .getDirectory()
-                  .findSubscription(new SubscriptionId(join.consumerGroup(), topicId))
-              == null
-          && holdMonitor.getReleaseAgeMs(topicId) == 0) {
-        throw new PomeloException(
-            ErrorCode.OVERLOADED,
-            "below format version 3, a start at the latest waits until the sealed queues of topic '%s' report no open transaction; decide those, or finish the upgrade"
-                .formatted(state.getTopicName(topicId)));
-      }
-    }
   }
 
   int getPendingCount() {

@@ -174,7 +174,7 @@ public final class SubscriptionMerger {
       case CREATE -> {
         Subscription subscription = state.createSubscription(remote.id(), StartPosition.EARLIEST);
         setOffsets(subscription, offsets);
-        state.requireAlignment(subscription, context.dispatcher().getCommandPosition());
+        state.getMigration().onStarted(subscription);
         if (needsConfirmation && offsets.stream().anyMatch(this::maySkipRetainedMessages)) {
           registry.getProvisionalIds().add(remote.id());
         }
@@ -193,7 +193,7 @@ public final class SubscriptionMerger {
       case REWIND -> {
         Subscription subscription = Objects.requireNonNull(directory.findSubscription(remote.id()));
         state.renewAssignments(subscription, setOffsets(subscription, offsets));
-        state.requireAlignment(subscription, context.dispatcher().getCommandPosition());
+        state.getMigration().onStarted(subscription);
         directory.incrementSubscriptionVersion(remote.id().topicId());
         registry.putHistory(merged, startPosition);
       }

@@ -52,7 +52,6 @@ public final class SubscriptionSynchronizer {
   private final CommandTimeEstimator groupClock;
   private final SubscriptionHorizon horizon;
   private final LatestStarts latestStarts;
-  private final StartAligner startAligner;
   private final Map<Integer, SubscriptionSource> sourcesByGroupId = new TreeMap<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
@@ -81,7 +80,6 @@ public final class SubscriptionSynchronizer {
     merger = new SubscriptionMerger(context, state);
     groupClock = new CommandTimeEstimator(context);
     horizon = new SubscriptionHorizon(context, state, () -> activeSources);
-    startAligner = new StartAligner(context, state);
     latestStarts = new LatestStarts(context, state, merger, horizon);
     context
         .dispatcher()
@@ -119,7 +117,6 @@ public final class SubscriptionSynchronizer {
     activeSources = List.of();
     areSourcesStale = true;
     latestStarts.onLeadershipLost();
-    startAligner.onLeadershipLost();
     while (!waiters.isEmpty()) {
       waiters.remove().continuation().run();
     }
@@ -141,13 +138,11 @@ public final class SubscriptionSynchronizer {
   /** Sends nothing unless this replica leads. */
   public void poll(NodeRequestSender sender) {
     groupClock.observeCommands();
-    latestStarts.pollHolds(sender);
     if (!context.log().isLeader() || !registry.isEnabled()) {
       return;
     }
     updateSources();
     latestStarts.poll();
-    startAligner.poll(sender);
     long nowNanos = context.clock().getMonotonicNanos();
     confirmStartsIfDue(nowNanos);
     for (int index = 0; index < activeSources.size(); index++) {
@@ -295,10 +290,5 @@ public final class SubscriptionSynchronizer {
     return sourcesByGroupId.computeIfAbsent(
         groupId,
         _ -> new SubscriptionSource(context, queueTable, merger, groupClock, groupId, confirmedMs));
-  }
-
-  /** See {@link StartAligner#mayMoveBack}. */
-  public boolean mayMoveBack(String consumerGroup, int queueId) {
-    return startAligner.mayMoveBack(consumerGroup, queueId);
   }
 }

@@ -80,7 +80,8 @@ class RangeLimitTest {
   }
 
   private QueueProgress getProgress() {
-    return Objects.requireNonNull(fixture.getBroker().getConsumers().findProgress("stock", 0));
+    return Objects.requireNonNull(
+        fixture.getBroker().getConsumers().getState().findProgress("stock", 0));
   }
 
   private static OffsetRange createRange(long offset) {

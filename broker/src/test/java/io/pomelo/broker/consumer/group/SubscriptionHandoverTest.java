@@ -119,7 +119,11 @@ class SubscriptionHandoverTest {
   }
 
   private boolean hasSubscription() {
-    return target.getBroker().getConsumers().findProgress(STOCK.consumerGroup(), SUCCESSOR_ID)
+    return target
+            .getBroker()
+            .getConsumers()
+            .getState()
+            .findProgress(STOCK.consumerGroup(), SUCCESSOR_ID)
         != null;
   }
 

@@ -15,14 +15,12 @@ import io.pomelo.client.consumer.pool.Prefetcher;
 import io.pomelo.client.consumer.pool.TaskOwner;
 import io.pomelo.client.consumer.queue.BlockedKeys;
 import io.pomelo.client.consumer.queue.BufferedMessage;
-import io.pomelo.client.consumer.queue.Handover;
 import io.pomelo.client.consumer.queue.KeyFifo;
 import io.pomelo.client.consumer.queue.KeyFifo.State;
 import io.pomelo.client.consumer.queue.MessageBuffer;
 import io.pomelo.client.consumer.queue.OwnedQueue;
 import io.pomelo.client.consumer.queue.OwnedQueues;
 import io.pomelo.client.consumer.queue.PrefetchBudget;
-import io.pomelo.client.consumer.queue.StartedKeys;
 import io.pomelo.client.consumer.queue.StoppingAssignments;
 import io.pomelo.client.consumer.retry.FailureHandler;
 import io.pomelo.protocol.consumer.DeliveryEntries;
@@ -39,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * progress for each FIFO. That invariant is the ordering guarantee: a key's acknowledged messages
  * are always a prefix of its messages.
  */
-public final class HandlerDispatcher implements TaskOwner, Handover.OffsetRefetcher {
+public final class HandlerDispatcher implements TaskOwner {
   /**
    * A larger failed message is dropped like its successors, and this much of the prefetch budget is
    * reserved instead. A few large failures then cannot stop delivery, and the number of blocked
@@ -139,7 +137,7 @@ public final class HandlerDispatcher implements TaskOwner, Handover.OffsetRefetc
     long recordBytes = 0;
     List<KeyFifo> newFifos = new ArrayList<>();
     PollDemand demand = context.options().pollDemand();
-    StartedKeys startedKeys = consumerKeys.getStartedKeys();
+
     DeliveryEntries entries = new DeliveryEntries(buffer);
     try {
       prefetcher.loadQueues(queues, buffer);
@@ -150,13 +148,7 @@ public final class HandlerDispatcher implements TaskOwner, Handover.OffsetRefetc
         if (demand != null && queue != null) {
           queue.limitCommits(demand);
         }
-        if (queue == null || !queue.acceptEntry(entries, buffer)) {
-          continue;
-        }
-        if (startedKeys != null) {
-          startedKeys.recordMessage(queue, buffer, entries.getRecordIndex());
-        }
-        if (!queue.deferMessage(entries, buffer)) {
+        if (queue != null && queue.acceptEntry(entries, buffer)) {
           bufferMessage(queue, entries, buffer, newFifos);
         }
       }
@@ -187,18 +179,6 @@ public final class HandlerDispatcher implements TaskOwner, Handover.OffsetRefetc
   @Override
   public boolean mayDispatch(long nowNanos) {
     return !lease.hasPassed(nowNanos) && context.handlerPool().mayStartCalls();
-  }
-
-  @Override
-  public void refetchOffsets(OwnedQueue queue, long fifoKey, long firstOffset, long lastOffset) {
-    KeyFifo fifo = queue.getOrCreateFifo(fifoKey);
-    fifo.addDroppedOffset(firstOffset);
-    fifo.addDroppedOffset(lastOffset);
-    if (fifo.getState() == State.IDLE) {
-      advanceFifo(fifo);
-    } else {
-      fifo.onMessagesWaiting();
-    }
   }
 
   /** Continues those of the suspended FIFOs that no longer have to wait. */

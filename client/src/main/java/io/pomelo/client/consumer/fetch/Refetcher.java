@@ -248,7 +248,7 @@ public final class Refetcher {
       OwnedQueue queue, List<KeyFifo> fifos, long startOffset, ByteBuf buffer) {
     Map<Long, KeyFifo> fifosByKey = new HashMap<>();
     for (KeyFifo fifo : fifos) {
-      // A handover may have released earlier messages since the request.
+
       if (fifo.hasDroppedMessages() && fifo.getDroppedRange().startOffset() >= startOffset) {
         fifosByKey.put(fifo.getKey(), fifo);
       }
@@ -263,7 +263,7 @@ public final class Refetcher {
       }
       KeyFifo fifo = fifosByKey.get(context.options().ordering().getFifoKey(entries, buffer));
       if (fifo != null && fifo.isInDroppedRange(entries.getStartOffset())) {
-        if (queue.isPending(entries.getStartOffset()) && !queue.deferMessage(entries, buffer)) {
+        if (queue.acceptRefetchedOffset(entries.getStartOffset())) {
           messages.appendRecord(fifo, entries, buffer, true);
         }
         fifo.markRefetchedBefore(endOffset);

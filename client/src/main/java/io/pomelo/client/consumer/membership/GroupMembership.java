@@ -41,10 +41,10 @@ final class GroupMembership {
   private final StreamReceiver stream;
   private final ProgressCommitter committer;
   private final QueueReleaser releaser;
-  private final MembershipHandovers handovers;
   private final FailureReporter failureReporter;
   private @Nullable ClosingQueues closingQueues;
   private @Nullable EarlyRelease earlyRelease;
+  private final QueueRestrictions restrictions;
   private int version;
 
   GroupMembership(
@@ -66,7 +66,8 @@ final class GroupMembership {
     this.releaser = new QueueReleaser(context, queues, dispatcher, committer);
     this.topics = topics;
     this.sourceSet = sourceSet;
-    this.handovers = new MembershipHandovers(context, queues, topics, stream, committer);
+    this.restrictions = new QueueRestrictions(context.options().ordering(), queues);
+
     this.failureReporter =
         new FailureReporter(context, leader, dispatcher.getBlockedKeys(), membershipId);
   }
@@ -80,12 +81,12 @@ final class GroupMembership {
   }
 
   HeartbeatRequest createHeartbeat() {
-    return new HeartbeatRequest(membershipId, version);
+    return new HeartbeatRequest(membershipId, version, restrictions.listQueueIds());
   }
 
   void poll() {
     stream.poll();
-    handovers.poll(membershipId, version);
+
     releaser.poll();
     if (closingQueues != null) {
       closingQueues.poll();
@@ -109,6 +110,7 @@ final class GroupMembership {
   void applyUpdate(AssignmentUpdate update) {
     boolean isLayoutCurrent =
         sourceSet.requireVersion(update.metadataVersion(), leader.getLeaderId());
+    restrictions.applyUpdate(update);
     if (update.version() <= version
         || !(isLayoutCurrent
             || update.assignedQueues().stream()
@@ -124,11 +126,10 @@ final class GroupMembership {
             .ifPresent(replacedQueues::add);
         OwnedQueue queue = queues.addQueue(topic, queueAssignment);
         assignedQueues.add(queue);
-        if (!queueAssignment.isHandoverComplete()) {
-          sourceSet.beginHandover(queue, dispatcher, handovers);
-        }
+        restrictions.addQueue(queue, queueAssignment, update);
       }
     }
+    restrictions.applyUpdate(update);
     dispatcher.stopQueues(replacedQueues);
     update.revokedQueueIds().forEach(releaser::revokeQueue);
     stream.updateQueues(List.of(), assignedQueues);

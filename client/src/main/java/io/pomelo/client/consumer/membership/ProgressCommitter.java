@@ -46,11 +46,6 @@ final class ProgressCommitter {
     revokedQueues.addAll(stoppedQueues);
   }
 
-  /** Makes the next commit due now, whatever the commit interval. */
-  void requestCommit() {
-    nextCommit.setAfter(Duration.ZERO);
-  }
-
   boolean isCommitting() {
     return committing;
   }

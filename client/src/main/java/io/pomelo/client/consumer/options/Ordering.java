@@ -2,6 +2,7 @@ package io.pomelo.client.consumer.options;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.consumer.DeliveryEntries;
+import io.pomelo.protocol.consumer.LeasedKeys;
 import io.pomelo.protocol.record.MessageRecord;
 
 /** The messages that a consumer handles serially. */
@@ -19,6 +20,15 @@ public enum Ordering {
       case BY_KEY -> MessageRecord.getKeyHash(buffer, entries.getRecordIndex());
       case BY_QUEUE -> 0;
       case NONE -> entries.getStartOffset();
+    };
+  }
+
+  /** Returns whether no message of a queue may be handled while {@code keys} are leased. */
+  public boolean isBlockedBy(LeasedKeys keys) {
+    return switch (this) {
+      case BY_KEY -> keys.isAll() || !keys.offsets().isEmpty();
+      case BY_QUEUE -> !keys.isEmpty();
+      case NONE -> false;
     };
   }
 }

@@ -2,22 +2,21 @@ package io.pomelo.client.consumer.queue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
+import io.pomelo.client.consumer.options.Ordering;
 import io.pomelo.client.consumer.options.PollDemand;
 import io.pomelo.client.consumer.options.SubscribedTopic;
 import io.pomelo.protocol.consumer.DeliveryEntries;
+import io.pomelo.protocol.consumer.LeasedKeys;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.consumer.QueueCommit;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
-import io.pomelo.protocol.record.MessageRecord;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One assignment of a queue to this consumer, and the progress made under it. */
@@ -31,13 +30,15 @@ public final class OwnedQueue {
   private final OwnedQueues owner;
   private final SubscribedTopic topic;
   private final QueueMetadata metadata;
-  private final QueueProgress assignmentProgress;
+
+  /** What other members have acknowledged. */
+  private QueueProgress assignmentProgress;
 
   // Copied from the assignment and the metadata, which would each cost a message a cache miss.
   private final int queueId;
   private final int queueIndex;
   private final int epoch;
-  private final boolean hasAssignmentRanges;
+  private boolean hasAssignmentRanges;
   private final String topicName;
   private final boolean isRetryQueue;
   private final boolean hasSelector;
@@ -49,14 +50,14 @@ public final class OwnedQueue {
   private @Nullable KeyFifo firstFifo;
   private @Nullable LongObjectHashMap<KeyFifo> otherFifos;
 
-  /** Null unless messages must wait for sealed predecessors. */
-  private @Nullable Handover handover;
+  /** The messages that another member may still be handling. */
+  private LeasedKeys restrictedKeys = LeasedKeys.NONE;
+
+  /** Whether the restriction leaves no message to handle. */
+  private boolean isWithheld;
 
   /** No commit acknowledges this offset or a higher one; see {@link #limitCommits}. */
   private long commitEndOffset = Long.MAX_VALUE;
-
-  /** Null, or the keys whose messages below the watermark of the assignment are delivered too. */
-  private @Nullable Set<Integer> replayedKeys;
 
   private long nextOffset;
   private int assignmentRangeIndex;
@@ -110,8 +111,7 @@ public final class OwnedQueue {
 
   /** Reads the state that a message changes, and returns a meaningless value that depends on it. */
   public int loadIntoCache() {
-    return (handover == null ? runningTaskCount : 0)
-        + (pendingOffsets.contains(nextOffset) ? 1 : 0);
+    return runningTaskCount + (pendingOffsets.contains(nextOffset) ? 1 : 0);
   }
 
   int getQueueIndex() {
@@ -123,52 +123,39 @@ public final class OwnedQueue {
     return metadata;
   }
 
-  public void setHandover(@Nullable Handover handover) {
-    this.handover = handover;
-  }
-
-  public @Nullable Handover getHandover() {
-    return handover;
-  }
-
-  /**
-   * Makes an unread queue also deliver the earlier messages of {@code keys}, as low 32 bits of
-   * hashes.
-   */
-  void replayKeys(Set<Integer> keys) {
-    if (keys.isEmpty()) {
-      return;
-    }
-    if (replayedKeys == null) {
-      replayedKeys = new HashSet<>();
-    }
-    replayedKeys.addAll(keys);
-    nextOffset = 0;
-  }
-
-  /** Returns false while the queue is paused or stopped, or a predecessor has a backlog. */
+  /** Returns false while the queue is paused, stopped or withheld. */
   public boolean isReadable() {
-    return !halted && (handover == null || handover.isOpen());
+    return !halted && !isWithheld;
   }
 
-  /** See {@link Handover#deferMessage}. */
-  public boolean deferMessage(DeliveryEntries entries, ByteBuf buffer) {
-    return handover != null && handover.deferMessage(entries, buffer);
+  public boolean isRestricted() {
+    return !restrictedKeys.isEmpty();
   }
 
   /**
-   * Returns the low 32 bits of the FIFO keys that have an unhandled message below {@code
-   * endOffset}.
+   * Holds back the messages of {@code keys} only, and skips those that {@code progress}
+   * acknowledges. The first call precedes the first message.
    */
-  Set<Integer> listPendingKeys(long endOffset) {
-    Set<Integer> keys = new HashSet<>();
-    getFifos().stream()
-        .filter(fifo -> fifo.getLowestOffset() < endOffset)
-        .forEach(fifo -> keys.add((int) fifo.getKey()));
-    if (handover != null) {
-      handover.collectDeferredKeys(endOffset, keys);
+  public void restrictKeys(LeasedKeys keys, QueueProgress progress, Ordering ordering) {
+    boolean wasWithheld = isWithheld;
+    restrictedKeys = keys;
+    isWithheld = ordering.isBlockedBy(keys);
+    if (!progress.equals(assignmentProgress)) {
+      assignmentProgress = assignmentProgress.mergeWith(progress);
+      hasAssignmentRanges = true;
+      assignmentRangeIndex = 0;
     }
-    return keys;
+    if (wasWithheld && !isWithheld) {
+      owner.repositionQueue(this);
+    }
+  }
+
+  /** Returns whether a refetched message is still pending, and no other member has handled it. */
+  public boolean acceptRefetchedOffset(long offset) {
+    if (isPending(offset) && isAcknowledgedByAssignment(offset)) {
+      acknowledgeOffset(offset);
+    }
+    return isPending(offset);
   }
 
   public int getQueueId() {
@@ -200,10 +187,6 @@ public final class OwnedQueue {
     nextOffset = entries.getEndOffset();
     if (!entries.isRecord()
         || (hasAssignmentRanges && trySkipAcknowledged(offset))
-        || (replayedKeys != null
-            && offset < assignmentProgress.watermark()
-            && !replayedKeys.contains(
-                (int) MessageRecord.getKeyHash(buffer, entries.getRecordIndex())))
         || (hasSelector && !topic.selector().matchesRecord(buffer, entries.getRecordIndex()))) {
       markProgressChanged();
       return false;
@@ -214,6 +197,9 @@ public final class OwnedQueue {
 
   /** Returns whether an earlier owner acknowledged {@code offset}. Offsets must not decrease. */
   private boolean trySkipAcknowledged(long offset) {
+    if (offset < assignmentProgress.watermark()) {
+      return true;
+    }
     List<OffsetRange> ranges = assignmentProgress.ranges();
     while (assignmentRangeIndex < ranges.size()
         && ranges.get(assignmentRangeIndex).endOffset() <= offset) {
@@ -231,7 +217,7 @@ public final class OwnedQueue {
   }
 
   public boolean isAcknowledgedByAssignment(long offset) {
-    return replayedKeys == null && assignmentProgress.containsOffset(offset);
+    return assignmentProgress.containsOffset(offset);
   }
 
   public boolean isPending(long offset) {
@@ -251,7 +237,7 @@ public final class OwnedQueue {
 
   /**
    * Acknowledges the dropped messages that expired before their refetch. Every other pending offset
-   * belongs to a FIFO or to the handover, so those below all of them have expired.
+   * belongs to a FIFO, so those below all of them have expired.
    */
   private void acknowledgeExpiredOffsets() {
     // A stopped queue has discarded its FIFOs.
@@ -262,9 +248,7 @@ public final class OwnedQueue {
     for (KeyFifo fifo : getFifos()) {
       endOffset = Math.min(endOffset, fifo.getLowestOffset());
     }
-    if (handover != null) {
-      endOffset = Math.min(endOffset, handover.getLowestDeferredOffset());
-    }
+
     pendingOffsets.removeBefore(endOffset);
     if (endOffset == refetchedGapEndOffset) {
       refetchedGapEndOffset = 0;

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The queues that a consumer currently owns in one broker group. */
@@ -122,10 +121,6 @@ public final class OwnedQueues {
         repositionedQueues.stream().filter(queue -> !queue.isRemoved()).toList();
     repositionedQueues.clear();
     return queues;
-  }
-
-  public boolean hasChangedQueue(Predicate<OwnedQueue> filter) {
-    return changedQueues.stream().anyMatch(filter);
   }
 
   void onProgressChanged(OwnedQueue queue) {

@@ -7,11 +7,11 @@ import io.pomelo.client.consumer.context.ConsumerContext;
 import io.pomelo.client.consumer.dispatch.HandlerDispatcher;
 import io.pomelo.client.consumer.fetch.ReplicaSelector;
 import io.pomelo.client.consumer.options.Deadline;
+import io.pomelo.client.consumer.options.Ordering;
 import io.pomelo.client.consumer.options.SubscribedTopic;
 import io.pomelo.client.consumer.queue.OwnedQueue;
 import io.pomelo.client.consumer.queue.OwnedQueues;
 import io.pomelo.client.consumer.queue.PrefetchBudget;
-import io.pomelo.client.consumer.queue.StartedKeys;
 import io.pomelo.client.consumer.source.MessageSource;
 import io.pomelo.client.consumer.source.SourceSet;
 import io.pomelo.client.consumer.source.TopicSet;
@@ -26,6 +26,7 @@ import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.growth.UnconvertedQueues;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -134,7 +135,14 @@ public final class QueueReader implements MessageSource {
 
   @Override
   public void updateTopic(SubscribedTopic topic) {
-    topics.updateTopic(topic);
+    try {
+      if (context.options().ordering() != Ordering.NONE) {
+        UnconvertedQueues.checkNone(topic.metadata(), "an ordered reader");
+      }
+      topics.updateTopic(topic);
+    } catch (PomeloException refusal) {
+      context.stopListener().onStopRequested(refusal);
+    }
   }
 
   @Override
@@ -231,24 +239,11 @@ public final class QueueReader implements MessageSource {
                   0,
                   new QueueProgress(offset, List.of()),
                   false));
-      // The next description resumes a queue that has become readable.
-      sourceSet.beginHandover(queue, dispatcher, this::replayStartedKeys);
-      if (queue.getHandover() == null) {
-        // Its predecessors may have been removed since they were read.
-        replayStartedKeys(queue);
-      }
     }
     if (queue.isReadable()
         && queue.getNextOffset() < description.endOffset()
         && endOffsetsByQueueId.put(description.queueId(), description.endOffset()) == null) {
       unreadQueues.add(queue);
-    }
-  }
-
-  private void replayStartedKeys(OwnedQueue queue) {
-    StartedKeys startedKeys = sourceSet.getStartedKeys();
-    if (startedKeys != null) {
-      startedKeys.replayKeys(queue);
     }
   }
 

@@ -3,21 +3,16 @@ package io.pomelo.client.consumer.source;
 import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.client.consumer.context.ConsumerContext;
 import io.pomelo.client.consumer.dispatch.ConsumerKeys;
-import io.pomelo.client.consumer.dispatch.HandlerDispatcher;
 import io.pomelo.client.consumer.options.ConsumerOptions;
 import io.pomelo.client.consumer.options.MessageSelector;
 import io.pomelo.client.consumer.options.Ordering;
 import io.pomelo.client.consumer.options.SubscribedTopic;
-import io.pomelo.client.consumer.queue.Handover;
 import io.pomelo.client.consumer.queue.KeyFifo;
 import io.pomelo.client.consumer.queue.OwnedQueue;
-import io.pomelo.client.consumer.queue.StartedKeys;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.TopicNames;
-import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
@@ -55,15 +50,10 @@ public final class SourceSet implements ConsumerKeys {
   /** The groups whose source has lost its last queue, and is leaving. */
   private final Set<Integer> leavingGroupIds = new HashSet<>();
 
-  /** The current layouts of the topics that have sealed queues, by topic id. */
-  private final Map<Integer, TopicMetadata> sealedLayouts = new HashMap<>();
-
   private final Map<String, TopicMetadata> layoutsByName = new HashMap<>();
   private @Nullable TopicMetadata retryLayout;
 
-  private final HandoverScheduler handovers;
   private final long startVersion;
-  private final @Nullable StartedKeys startedKeys;
   private long followedVersion;
   private long requiredVersion;
   private boolean refreshing;
@@ -73,17 +63,10 @@ public final class SourceSet implements ConsumerKeys {
     this.sourceFactory = sourceFactory;
     this.context = context;
     this.topics = new ArrayList<>(topics);
-    handovers = new HandoverScheduler(context, this::findQueue);
+
     metadataCache = context.cluster().getMetadataCache();
     startVersion =
         topics.stream().mapToLong(topic -> topic.metadata().layoutVersion()).max().orElseThrow();
-    ConsumerOptions options = context.options();
-    startedKeys =
-        options.isReader()
-                && options.startPosition() == StartPosition.LATEST
-                && options.ordering() != Ordering.NONE
-            ? new StartedKeys(startVersion)
-            : null;
   }
 
   /** Creates the first sources. */
@@ -101,11 +84,6 @@ public final class SourceSet implements ConsumerKeys {
   /** Returns the metadata version up to which queues existed when the consumer started. */
   public long getStartVersion() {
     return startVersion;
-  }
-
-  @Override
-  public @Nullable StartedKeys getStartedKeys() {
-    return startedKeys;
   }
 
   /** Returns whether the sources reflect every metadata version that a broker has reported. */
@@ -126,29 +104,16 @@ public final class SourceSet implements ConsumerKeys {
     return followedVersion >= version;
   }
 
-  /** See {@link HandoverScheduler#beginHandover}. */
-  public void beginHandover(
-      OwnedQueue queue, HandlerDispatcher dispatcher, Handover.Listener listener) {
-    handovers.beginHandover(queue, dispatcher, listener);
-  }
-
-  /**
-   * A sealed queue gains timers and commits after its successors have passed their {@link
-   * Handover}, and the retry topic has copies of any topic's messages.
-   */
+  /** The retry topic has copies of any topic's messages. */
   @Override
   public @Nullable KeyFifo findRunningFifoOfKey(KeyFifo fifo) {
-    if ((sealedLayouts.isEmpty() && retryLayout == null)
+    if (retryLayout == null
         || context.options().ordering() != Ordering.BY_KEY
         || fifo.getKey() == KeyHash.NO_KEY) {
       return null;
     }
     OwnedQueue queue = fifo.getQueue();
-    KeyFifo running =
-        findRunningFifo(sealedLayouts.get(queue.getTopic().metadata().topicId()), fifo);
-    if (running != null) {
-      return running;
-    }
+
     if (queue.isRetryQueue()) {
       return findRunningFifo(layoutsByName.get(fifo.getFirstMessage().getTopic()), fifo);
     }
@@ -165,19 +130,7 @@ public final class SourceSet implements ConsumerKeys {
     if (topic == null) {
       return null;
     }
-    for (QueueRange range : topic.sealedRanges()) {
-      KeyFifo running = findRunningFifo(range, fifo);
-      if (running != null) {
-        return running;
-      }
-    }
-    return findRunningFifo(topic.routeKey(fifo.getKey()), fifo);
-  }
-
-  private @Nullable KeyFifo findRunningFifo(QueueRange range, KeyFifo fifo) {
-    if (!range.hashRange().contains(KeyHash.getRoutingHash(fifo.getKey()))) {
-      return null;
-    }
+    QueueRange range = topic.routeKey(fifo.getKey());
     MessageSource source = sourcesByGroupId.get(range.groupId());
     if (source == null) {
       return null;
@@ -195,7 +148,7 @@ public final class SourceSet implements ConsumerKeys {
     sourcesByGroupId.keySet().forEach(this::leaveGroup);
   }
 
-  /** Applies new layouts and advances the handovers. A closing consumer must not call this. */
+  /** Applies new layouts. A closing consumer must not call this. */
   public void followLayouts() {
     leavingGroupIds.removeIf(
         groupId ->
@@ -206,7 +159,6 @@ public final class SourceSet implements ConsumerKeys {
     if (metadata.getVersion() > followedVersion && updateTopics(metadata)) {
       followedVersion = metadata.getVersion();
     }
-    handovers.poll();
   }
 
   /**
@@ -308,11 +260,7 @@ public final class SourceSet implements ConsumerKeys {
     if (topic.isRetryTopic()) {
       retryLayout = topic.metadata();
     }
-    if (topic.metadata().sealedRanges().isEmpty()) {
-      sealedLayouts.remove(topic.metadata().topicId());
-    } else {
-      sealedLayouts.put(topic.metadata().topicId(), topic.metadata());
-    }
+
     for (int groupId : topic.metadata().listGroupIds()) {
       sourcesByGroupId.computeIfAbsent(
           groupId, key -> sourceFactory.createSource(context, this, groupId));
@@ -327,10 +275,5 @@ public final class SourceSet implements ConsumerKeys {
             context.options().prefetchBytes() / (sourcesByGroupId.size() - leavingGroupIds.size()));
     context.handlerPool().setReportThresholdBytes(byteCount / 4);
     listSources().forEach(source -> source.getBudget().setLimitBytes(byteCount));
-  }
-
-  private Optional<OwnedQueue> findQueue(QueueMetadata queue) {
-    return Optional.ofNullable(sourcesByGroupId.get(queue.groupId()))
-        .map(source -> source.getQueues().findQueue(queue.queueId()));
   }
 }

@@ -5,7 +5,6 @@ import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.consumer.dispatch.HandlerDispatcher;
 import io.pomelo.client.consumer.options.SubscribedTopic;
 import io.pomelo.client.consumer.queue.OwnedQueues;
-import io.pomelo.protocol.metadata.QueueIdSet;
 import io.pomelo.protocol.metadata.QueueRange;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +22,6 @@ public final class TopicSet {
   private final ClusterClient cluster;
   private final OwnedQueues queues;
   private final HandlerDispatcher dispatcher;
-  private QueueIdSet sealedQueueIds = QueueIdSet.EMPTY;
   private boolean hasApplicationTopics;
 
   public TopicSet(ClusterClient cluster, OwnedQueues queues, HandlerDispatcher dispatcher) {
@@ -45,14 +43,6 @@ public final class TopicSet {
     return hasApplicationTopics;
   }
 
-  public boolean hasSealedQueues() {
-    return !sealedQueueIds.isEmpty();
-  }
-
-  public boolean isSealed(int queueId) {
-    return sealedQueueIds.containsQueue(queueId);
-  }
-
   /**
    * Adopts a layout and drops the queues that it lacks. Returns whether the group has new queues.
    */
@@ -66,13 +56,6 @@ public final class TopicSet {
     List<QueueRange> previousRanges =
         previous == null ? List.of() : previous.metadata().listRanges(groupId);
 
-    if (hasSealedQueues() || ranges.stream().anyMatch(QueueRange::isSealed)) {
-      sealedQueueIds =
-          new QueueIdSet(
-              topicsById.values().stream()
-                  .flatMap(subscribed -> subscribed.metadata().sealedRanges().stream())
-                  .filter(range -> range.groupId() == groupId));
-    }
     if (previousRanges.stream().anyMatch(range -> !topic.hasQueue(groupId, range.firstQueueId()))) {
       dispatcher.dropQueues(
           queues.listTopicQueues(topicId).stream()

@@ -1,4 +1,4 @@
-package io.pomelo.broker.growth;
+package io.pomelo.broker.migration;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.queue.OffsetSearch;

@@ -1,6 +1,7 @@
-package io.pomelo.broker.consumer.subscription;
+package io.pomelo.broker.migration;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.consumer.state.ExpiryDelays;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * released at that answer, because a restarted node knows no earlier time. Followers ask too, so
  * that an election does not move it.
  */
-public final class SealedHoldMonitor {
+final class SealedHoldMonitor implements ExpiryDelays {
   private static final long RESPONSE_TIMEOUT_MS = 500;
   private static final long REQUEST_INTERVAL_MS = 100;
 
@@ -71,8 +72,7 @@ public final class SealedHoldMonitor {
   private boolean isExpiryPollDue;
 
   /** With {@code includesAllSealedQueues}, every sealed queue of a local topic is a predecessor. */
-  public SealedHoldMonitor(
-      BrokerContext context, QueueTable queueTable, boolean includesAllSealedQueues) {
+  SealedHoldMonitor(BrokerContext context, QueueTable queueTable, boolean includesAllSealedQueues) {
     this.includesAllSealedQueues = includesAllSealedQueues;
     this.context = context;
     this.queueTable = queueTable;
@@ -84,6 +84,7 @@ public final class SealedHoldMonitor {
    * still do so, and {@link Long#MAX_VALUE} if they have had no predecessor since this node's
    * start.
    */
+  @Override
   public long getReleaseAgeMs(int topicId) {
     updateTopics();
     TopicHolds holds = holdsByTopicId.get(topicId);
@@ -96,6 +97,7 @@ public final class SealedHoldMonitor {
   }
 
   /** Like {@link #getReleaseAgeMs(int)}, but a queue without predecessors waits for nothing. */
+  @Override
   public long getReleaseAgeMs(TopicMetadata topic, int queueId) {
     long releaseAgeMs = getReleaseAgeMs(topic.topicId());
     if (releaseAgeMs == Long.MAX_VALUE) {
@@ -109,6 +111,7 @@ public final class SealedHoldMonitor {
    * Returns whether a predecessor of the queue may still have messages to replay. If so, its group
    * is asked, since pending timers can keep a predecessor long after those have expired.
    */
+  @Override
   public boolean hasRetainedPredecessor(TopicMetadata topic, int queueId) {
     if (topic.sealedRanges().isEmpty()) {
       return false;
@@ -127,7 +130,7 @@ public final class SealedHoldMonitor {
     return !batches.isEmpty();
   }
 
-  public void poll(NodeRequestSender sender) {
+  void poll(NodeRequestSender sender) {
     updateTopics();
     if (context.clock().getMonotonicMs() < nextRequestMs) {
       return;

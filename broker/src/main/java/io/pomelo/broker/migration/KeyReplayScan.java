@@ -1,4 +1,4 @@
-package io.pomelo.broker.consumer.progress;
+package io.pomelo.broker.migration;
 
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;

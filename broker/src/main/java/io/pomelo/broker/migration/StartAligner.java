@@ -1,8 +1,6 @@
-package io.pomelo.broker.consumer.subscription;
+package io.pomelo.broker.migration;
 
 import io.netty.buffer.ByteBuf;
-import io.pomelo.broker.consumer.progress.KeyReplayScan;
-import io.pomelo.broker.consumer.progress.ProgressReplacement;
 import io.pomelo.broker.consumer.state.AssignmentSuspensions.Suspension;
 import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.Subscription;
@@ -50,11 +48,13 @@ final class StartAligner {
 
   private final BrokerContext context;
   private final GroupState state;
+  private final SuccessorProgress successors;
 
   /** In the order in which they advance. */
   private final LinkedHashMap<Suspension, Alignment> alignments = new LinkedHashMap<>();
 
-  StartAligner(BrokerContext context, GroupState state) {
+  StartAligner(BrokerContext context, GroupState state, SuccessorProgress successors) {
+    this.successors = successors;
     this.context = context;
     this.state = state;
   }
@@ -148,7 +148,7 @@ final class StartAligner {
       if (subscription == null || topic == null) {
         return;
       }
-      state.listSkippedSuccessors(subscription).stream()
+      successors.listSkippedSuccessors(subscription).stream()
           .sorted(Comparator.comparingLong(QueueMetadata::openedVersion))
           .forEach(unscannedQueues::add);
       topic.listGroupIds().stream()

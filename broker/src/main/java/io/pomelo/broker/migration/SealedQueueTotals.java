@@ -1,4 +1,4 @@
-package io.pomelo.broker.growth;
+package io.pomelo.broker.migration;
 
 import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.consumer.state.SubscriptionSummary;

@@ -1,12 +1,10 @@
-package io.pomelo.broker.growth;
+package io.pomelo.broker.migration;
 
-import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.TopicLookup;
-import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.LogTimeSearch;
 import io.pomelo.broker.queue.QueueTable;
-import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
@@ -14,99 +12,40 @@ import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.DescribeHandoverRequest;
-import io.pomelo.protocol.growth.GroupReport;
-import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.growth.HandoverState;
-import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Serves DESCRIBE_HANDOVER, and keeps the leader's report to the controller current. */
-public final class GrowthService implements BrokerComponent {
-  private static final Logger LOGGER = LoggerFactory.getLogger(GrowthService.class);
-  private static final long MIN_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /** A pass may read millions of timers, so the pause after it is this multiple of its duration. */
-  private static final int SCAN_INTERVAL_FACTOR = 10;
-
+/** Serves DESCRIBE_HANDOVER. */
+final class HandoverService {
   private final BrokerContext context;
+  private final GroupState state;
   private final QueueTable queues;
   private final TransactionService transactions;
-  private final TimerService timers;
-  private final ConsumerService consumers;
-  private @Nullable SealedRangeScan scan;
+  private final SuccessorProgress successors;
+  private final StartAligner startAligner;
+  private final SkippedCalls skippedCalls;
 
-  /** The start of the running pass, or else the earliest start of the next. */
-  private long scanStartNanos;
-
-  private List<Integer> finishedQueueIds = List.of();
-  private List<GrowthWait> waits = List.of();
-
-  public GrowthService(
+  HandoverService(
       BrokerContext context,
-      QueueTable queues,
+      GroupState state,
       TransactionService transactions,
-      TimerService timers,
-      ConsumerService consumers) {
+      SuccessorProgress successors,
+      StartAligner startAligner,
+      SkippedCalls skippedCalls) {
     this.context = context;
-    this.queues = queues;
+    this.state = state;
     this.transactions = transactions;
-    this.timers = timers;
-    this.consumers = consumers;
-    scanStartNanos = context.clock().getMonotonicNanos();
+    this.successors = successors;
+    this.startAligner = startAligner;
+    this.skippedCalls = skippedCalls;
+    queues = state.getQueueTable();
+  }
+
+  void registerHandlers() {
     context
         .dispatcher()
         .registerRequestHandler(
             FrameType.DESCRIBE_HANDOVER, DescribeHandoverRequest::decode, this::handleDescribe);
-  }
-
-  public GroupReport createReport() {
-    return new GroupReport(
-        context.groupId(),
-        consumers.getHandover().getInheritedVersion(),
-        finishedQueueIds,
-        waits,
-        context.memory().getBudgetBytes());
-  }
-
-  @Override
-  public void poll() {
-    if (!queues.getSeals().hasSealedQueues() || !context.log().isLeader()) {
-      scan = null;
-      finishedQueueIds = List.of();
-      waits = List.of();
-      return;
-    }
-    long nowNanos = context.clock().getMonotonicNanos();
-    if (scan == null && nowNanos - scanStartNanos >= 0) {
-      scan = new SealedRangeScan(context, queues, transactions, timers, consumers);
-      scanStartNanos = nowNanos;
-    }
-    if (scan != null && advanceScan(scan)) {
-      scan = null;
-      scanStartNanos =
-          nowNanos
-              + Math.max(
-                  MIN_SCAN_INTERVAL_NANOS, SCAN_INTERVAL_FACTOR * (nowNanos - scanStartNanos));
-    }
-  }
-
-  /** Returns whether the pass has ended. */
-  private boolean advanceScan(SealedRangeScan runningScan) {
-    try {
-      if (!runningScan.advanceScan()) {
-        return false;
-      }
-      finishedQueueIds = runningScan.listFinishedQueueIds();
-      waits = runningScan.listWaits();
-    } catch (IOException e) {
-      LOGGER.warn(
-          "Sealed queues are not removed yet, because timers are unreadable: {}", e.getMessage());
-    }
-    return true;
   }
 
   /**
@@ -147,7 +86,7 @@ public final class GrowthService implements BrokerComponent {
       return;
     }
     if (query.queueIds().stream()
-        .anyMatch(queueId -> consumers.mayMoveBack(consumerGroup, queueId))) {
+        .anyMatch(queueId -> startAligner.mayMoveBack(consumerGroup, queueId))) {
       throw new PomeloException(
           ErrorCode.METADATA_STALE,
           "the start of consumer group '" + consumerGroup + "' is not final in this broker group");
@@ -155,7 +94,7 @@ public final class GrowthService implements BrokerComponent {
     long startMs =
         Math.min(
             query.startMs(),
-            consumers.getLatestStartMs(consumerGroup, query.queueIds().getFirst()));
+            successors.getLatestStartMs(consumerGroup, query.queueIds().getFirst()));
     new LogTimeSearch(queues.getTimeline(), context.recordReader())
         .findPosition(startMs, position -> read.readKeysSince(queues, position));
   }
@@ -167,7 +106,7 @@ public final class GrowthService implements BrokerComponent {
       read.addState(HandoverState.COMPLETE);
       return;
     }
-    if (!consumerGroup.isEmpty() && consumers.isHandoverComplete(consumerGroup, queueId)) {
+    if (!consumerGroup.isEmpty() && successors.isHandoverComplete(consumerGroup, queueId)) {
       read.markHandedOver(queueId);
     }
     long handoverOffset =
@@ -179,7 +118,7 @@ public final class GrowthService implements BrokerComponent {
       read.addQueue(queueId, handoverOffset, assumed, heldKeys, /* mayMoveBack= */ false);
       return;
     }
-    QueueProgress progress = consumers.findProgress(consumerGroup, queueId);
+    QueueProgress progress = state.findProgress(consumerGroup, queueId);
     if (progress == null && query.startMs() != 0) {
       progress = new QueueProgress(handoverOffset, List.of());
     }
@@ -193,9 +132,9 @@ public final class GrowthService implements BrokerComponent {
           handoverOffset,
           query.ignoresSkippedCalls()
               ? progress
-              : consumers.getSkippedCalls().excludeSkippedOffsets(consumerGroup, queueId, progress),
+              : skippedCalls.excludeSkippedOffsets(consumerGroup, queueId, progress),
           heldKeys,
-          query.startMs() == 0 && consumers.awaitsAlignment(consumerGroup, queueId));
+          query.startMs() == 0 && successors.awaitsAlignment(consumerGroup, queueId));
     }
   }
 }

@@ -1,7 +1,10 @@
-package io.pomelo.broker.consumer.subscription;
+package io.pomelo.broker.migration;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.consumer.state.GroupState;
+import io.pomelo.broker.consumer.state.Member;
+import io.pomelo.broker.consumer.state.OwnershipTable;
+import io.pomelo.broker.consumer.state.Subscription;
 import io.pomelo.broker.consumer.state.SubscriptionRegistry;
 import io.pomelo.broker.consumer.state.TopicLookup;
 import io.pomelo.broker.core.BrokerContext;
@@ -13,6 +16,7 @@ import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
@@ -20,6 +24,7 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.CompleteHandoversRequest;
 import io.pomelo.protocol.growth.GetSubscribersRequest;
 import io.pomelo.protocol.growth.TopicSubscribers;
+import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import java.util.Comparator;
@@ -31,7 +36,7 @@ import java.util.concurrent.TimeUnit;
  * copies the topic's subscriptions, so that retention also protects consumer groups that are
  * offline.
  */
-public final class SubscriptionHandover {
+final class SubscriptionHandover {
   // The command bodies are TopicSubscribers and CompleteHandoversRequest.
 
   private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -43,7 +48,7 @@ public final class SubscriptionHandover {
   private long nextRequestNanos;
   private long roundCount;
 
-  public SubscriptionHandover(BrokerContext context, QueueTable queueTable, GroupState state) {
+  SubscriptionHandover(BrokerContext context, QueueTable queueTable, GroupState state) {
     this.context = context;
     this.queueTable = queueTable;
     this.state = state;
@@ -61,7 +66,7 @@ public final class SubscriptionHandover {
   }
 
   /** Returns the highest metadata version up to which no inheritance is pending. */
-  public long getInheritedVersion() {
+  long getInheritedVersion() {
     return queueTable.getSeals().listInheritances().stream()
         .mapToLong(inheritance -> inheritance.request().sealedVersion() - 1)
         .min()
@@ -72,7 +77,7 @@ public final class SubscriptionHandover {
    * On the leader, asks for the subscriptions of pending inheritances, at one replica after
    * another.
    */
-  public void requestSubscribers(NodeRequestSender sender) {
+  void requestSubscribers(NodeRequestSender sender) {
     if (!queueTable.getSeals().hasInheritances()
         || !context.log().isLeader()
         || context.clock().getMonotonicNanos() - nextRequestNanos < 0) {
@@ -135,7 +140,7 @@ public final class SubscriptionHandover {
           state.getFormatVersion() >= FormatVersion.V3
               && subscribers.useTimesMs().size() == names.size();
       for (int index = 0; index < names.size(); index++) {
-        state.inheritSubscription(
+        inheritSubscription(
             new SubscriptionId(names.get(index), subscribers.request().topicId()),
             hasUseTimes ? subscribers.useTimesMs().get(index) : 0);
       }
@@ -144,8 +149,41 @@ public final class SubscriptionHandover {
   }
 
   private boolean applyCompletion(Command command) {
-    state.completeHandovers(CompleteHandoversRequest.decode(command.body()));
+    completeHandovers(CompleteHandoversRequest.decode(command.body()));
     command.sendResponse(Encodable.EMPTY);
     return true;
+  }
+
+  /**
+   * Creates a subscription that existed before the topic's queues here, unless a join already has,
+   * or it was deleted after {@code usedMs}. That is 0 if it is unknown.
+   */
+  private void inheritSubscription(SubscriptionId id, long usedMs) {
+    SubscriptionHistory history = state.getRegistry().getEntry(id).history();
+    if (state.getDirectory().findSubscription(id) == null
+        && (usedMs == 0 || usedMs > history.deletedMs())) {
+      state.createSubscription(id, StartPosition.EARLIEST);
+      state
+          .getRegistry()
+          .putHistory(history.withUse(Math.max(usedMs, SubscriptionRegistry.UNKNOWN_USE_MS)), 0);
+    }
+  }
+
+  private void completeHandovers(CompleteHandoversRequest request) {
+    Member member = state.getDirectory().findMember(request.membershipId());
+    if (member == null) {
+      return;
+    }
+    for (int queueId : request.queueIds()) {
+      Subscription subscription = state.getDirectory().findSubscription(member.getGroup(), queueId);
+      if (subscription != null) {
+        int slot = state.getDirectory().getSlot(queueId);
+        OwnershipTable ownership = subscription.getOwnership();
+        if (ownership.isOwnedBy(slot, member)
+            && ownership.getEpoch(slot) <= request.knownVersion()) {
+          subscription.getProgress().setHandoverComplete(slot, true);
+        }
+      }
+    }
   }
 }

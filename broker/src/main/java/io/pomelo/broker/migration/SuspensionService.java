@@ -1,4 +1,4 @@
-package io.pomelo.broker.consumer.assignment;
+package io.pomelo.broker.migration;
 
 import io.pomelo.broker.consumer.state.AssignmentSuspensions.Suspension;
 import io.pomelo.broker.consumer.state.GroupState;
