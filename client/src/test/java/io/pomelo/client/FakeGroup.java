@@ -9,6 +9,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.move.OwnerRequest;
 import io.pomelo.protocol.producer.CloseSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionResponse;
@@ -20,6 +21,7 @@ import io.pomelo.protocol.transaction.DecideTransactionsRequest;
 import io.pomelo.protocol.transaction.DecideTransactionsResponse;
 import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +89,10 @@ final class FakeGroup {
         checkCredits = GrantCheckCreditsRequest.decode(body).credits();
         yield Encodable.EMPTY;
       }
+      case DECIDE_MOVED_TRANSACTIONS ->
+          new DecideTransactionsResponse(
+              Collections.nCopies(
+                  OwnerRequest.decode(body).items().size(), ErrorCode.TRANSACTION_NOT_FOUND));
       default -> throw new AssertionError("unexpected request " + type);
     };
   }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -122,7 +123,7 @@ final class TransactionDescriber {
         List<TransactionDescription> descriptions,
         Consumer<TransactionList> callback) {
       if (count == 0) {
-        callback.accept(new TransactionList(descriptions, unreadablePositions));
+        callback.accept(new TransactionList(descriptions, unreadablePositions, Map.of()));
         return;
       }
       int end = start + count;

@@ -1,6 +1,8 @@
 package io.pomelo.client.cluster;
 
+import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.record.GlobalRecordId;
 import java.util.HexFormat;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * {@code CLUSTER-GROUP-POSITION}.
  *
  * @param clusterPrefix the first 32 bits of the cluster id, so that another cluster refuses the id
- * @param position the record's position in the log of group {@code groupId}
+ * @param position the record id in group {@code groupId}, which has stored it first
  */
 public record MessageId(int clusterPrefix, int groupId, long position) {
   private static final Pattern TEXT_FORM =
@@ -20,6 +22,10 @@ public record MessageId(int clusterPrefix, int groupId, long position) {
 
   public MessageId(UUID clusterId, int groupId, long position) {
     this(getPrefix(clusterId), groupId, position);
+  }
+
+  public MessageId(UUID clusterId, GlobalRecordId id) {
+    this(clusterId, id.groupId(), id.recordId());
   }
 
   /** Returns the id whose text form is {@code text}, or null if it is malformed. */
@@ -40,6 +46,12 @@ public record MessageId(int clusterPrefix, int groupId, long position) {
 
   boolean isOfCluster(ClusterMetadata metadata) {
     return clusterPrefix == getPrefix(metadata.getClusterId());
+  }
+
+  /** Returns the id that the record's sender has received, given the stored record's id. */
+  public MessageId toOriginalId(ByteBuf record, int index) {
+    GlobalRecordId id = GlobalRecordId.ofRecord(record, index, groupId, position);
+    return new MessageId(clusterPrefix, id.groupId(), id.recordId());
   }
 
   /** Returns the id of the record that starts {@code byteCount} bytes later. */

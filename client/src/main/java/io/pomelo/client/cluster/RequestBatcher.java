@@ -2,18 +2,26 @@ package io.pomelo.client.cluster;
 
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.GroupMetadata;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
  * Combines idempotent items that each concern one stored record, such as transaction decisions,
  * into one retried request per broker group. Batches form while earlier requests are unanswered.
+ *
+ * <p>The group that an id names forwards the item if the record has moved. If that fails, or the
+ * group is removed, the item continues in separate requests, so that it delays no other.
  *
  * @param <T> the type of an item
  */
@@ -23,18 +31,34 @@ public final class RequestBatcher<T> {
   /** An item's timeout is reported at most this late. */
   private static final Duration DEADLINE_TOLERANCE = Duration.ofMillis(100);
 
-  private record PendingItem<T>(T item, long deadlineNanos, Callback<ErrorCode> callback) {}
+  private static final Duration FORWARDING_RETRY_DELAY = Duration.ofMillis(50);
+
+  private record PendingItem<T>(
+      MessageId recordId, T item, long deadlineNanos, Callback<ErrorCode> callback) {}
+
+  /** {@code groupId} receives the items, which have ids of {@code originGroupId}. */
+  private record QueueKey(int groupId, int originGroupId, boolean isForwarded) {}
 
   private final ClusterClient cluster;
   private final int maxItemCount;
   private final Function<List<T>, Call<List<ErrorCode>>> callFactory;
-  private final Map<Integer, GroupQueue> queues = new HashMap<>();
+  private final BiFunction<Integer, List<T>, Call<List<ErrorCode>>> forwardedCallFactory;
+  private final Map<QueueKey, GroupQueue> queues = new HashMap<>();
 
-  /** {@code callFactory} builds a call whose response has one result per item, in order. */
+  /** Saves each further id of a removed group a metadata request. */
+  private final Set<Integer> absentGroupIds = new HashSet<>();
+
+  /**
+   * Both factories build a call whose response has one result per item, in order. {@code
+   * forwardedCallFactory} also receives the group that the ids name, and its call can go to any
+   * group.
+   */
   public RequestBatcher(
       ClusterClient cluster,
       int maxItemCount,
-      Function<List<T>, Call<List<ErrorCode>>> callFactory) {
+      Function<List<T>, Call<List<ErrorCode>>> callFactory,
+      BiFunction<Integer, List<T>, Call<List<ErrorCode>>> forwardedCallFactory) {
+    this.forwardedCallFactory = forwardedCallFactory;
     this.cluster = cluster;
     this.maxItemCount = maxItemCount;
     this.callFactory = callFactory;
@@ -48,31 +72,30 @@ public final class RequestBatcher<T> {
             cluster
                 .getMetadataCache()
                 .loadMetadata(
-                    metadata -> !recordId.isOfCluster(metadata) || recordId.belongsTo(metadata),
+                    metadata ->
+                        !recordId.isOfCluster(metadata)
+                            || recordId.belongsTo(metadata)
+                            || absentGroupIds.contains(recordId.groupId()),
                     cluster.getRequestTimeout(),
                     Callback.of(
                         metadata ->
                             enqueueItem(
                                 metadata,
-                                recordId,
-                                new PendingItem<>(item, deadlineNanos, callback)),
+                                new PendingItem<>(recordId, item, deadlineNanos, callback)),
                         callback::onFailure)));
   }
 
-  private void enqueueItem(ClusterMetadata metadata, MessageId recordId, PendingItem<T> item) {
+  private void enqueueItem(ClusterMetadata metadata, PendingItem<T> item) {
+    MessageId recordId = item.recordId();
     if (recordId.belongsTo(metadata)) {
-      queues.computeIfAbsent(recordId.groupId(), GroupQueue::new).addItem(item);
+      queues
+          .computeIfAbsent(
+              new QueueKey(recordId.groupId(), recordId.groupId(), /* isForwarded= */ false),
+              GroupQueue::new)
+          .addItem(item);
     } else if (recordId.isOfCluster(metadata)) {
-      item.callback()
-          .onFailure(
-              new RequestException(
-                  ErrorCode.GROUP_NOT_FOUND,
-                  "id "
-                      + recordId
-                      + " names group "
-                      + recordId.groupId()
-                      + ", which the cluster does not have; a group is removed only after its last transaction and timer have ended",
-                  false));
+      absentGroupIds.add(recordId.groupId());
+      forwardItem(item);
     } else {
       item.callback()
           .onFailure(
@@ -83,17 +106,70 @@ public final class RequestBatcher<T> {
     }
   }
 
+  /** Picks a group at random, so that repeated attempts pass an unavailable one. */
+  private void forwardItem(PendingItem<T> item) {
+    List<GroupMetadata> groups = cluster.getMetadataCache().getMetadata().getGroups();
+    int groupId = groups.get(cluster.getRuntime().getRandom().nextInt(groups.size())).groupId();
+    queues
+        .computeIfAbsent(
+            new QueueKey(groupId, item.recordId().groupId(), /* isForwarded= */ true),
+            GroupQueue::new)
+        .addItem(item);
+  }
+
+  private void completeItem(PendingItem<T> item, ErrorCode result) {
+    boolean isUnknown =
+        result == ErrorCode.TRANSACTION_NOT_FOUND || result == ErrorCode.TIMER_NOT_FOUND;
+    if (isUnknown && !item.recordId().belongsTo(cluster.getMetadataCache().getMetadata())) {
+      failWithoutGroup(item);
+    } else if (result != ErrorCode.REPLICA_UNAVAILABLE) {
+      item.callback().onResponse(result);
+    } else if (item.deadlineNanos() - getNowNanos() > FORWARDING_RETRY_DELAY.toNanos()) {
+      cluster.getRuntime().schedule(FORWARDING_RETRY_DELAY, () -> forwardItem(item));
+    } else {
+      item.callback()
+          .onFailure(
+              new RequestException(
+                  ErrorCode.TIMEOUT,
+                  "the request for id "
+                      + item.recordId()
+                      + " timed out and may have taken effect: the record may have moved to a broker group that does not answer",
+                  true));
+    }
+  }
+
+  private void failWithoutGroup(PendingItem<T> item) {
+    item.callback()
+        .onFailure(
+            new RequestException(
+                ErrorCode.GROUP_NOT_FOUND,
+                "id "
+                    + item.recordId()
+                    + " names group "
+                    + item.recordId().groupId()
+                    + ", which the cluster does not have, and no other group remembers its record",
+                false));
+  }
+
   private long getNowNanos() {
     return cluster.getRuntime().getClock().getMonotonicNanos();
   }
 
   private final class GroupQueue {
+    private final QueueKey key;
     private final LeaderChannel leader;
     private final ArrayDeque<PendingItem<T>> items = new ArrayDeque<>();
     private int requestsInFlight;
 
-    GroupQueue(int groupId) {
-      leader = cluster.getGroupLeader(groupId);
+    GroupQueue(QueueKey key) {
+      this.key = key;
+      leader = cluster.getGroupLeader(key.groupId());
+    }
+
+    Call<List<ErrorCode>> createCall(List<T> batch) {
+      return key.isForwarded()
+          ? forwardedCallFactory.apply(key.originGroupId(), batch)
+          : callFactory.apply(batch);
     }
 
     void addItem(PendingItem<T> item) {
@@ -136,17 +212,23 @@ public final class RequestBatcher<T> {
     BatchRequest(GroupQueue queue, List<PendingItem<T>> items) {
       this.queue = queue;
       this.items = items;
+      // A forwarded item may be older than those before it.
+      items.sort(Comparator.comparingLong(PendingItem::deadlineNanos));
       deadlineNanos = items.get(items.size() - 1).deadlineNanos();
       request =
           new RetryingRequest<>(
               cluster.getRuntime(),
               queue.leader,
-              callFactory.apply(items.stream().map(PendingItem::item).toList()),
+              queue.createCall(items.stream().map(PendingItem::item).toList()),
               Duration.ofNanos(Math.max(0, deadlineNanos - getNowNanos())),
               this);
     }
 
     void start() {
+      request.setRemovalCondition(
+          () ->
+              cluster.getMetadataCache().getMetadata().getTopology().findGroup(queue.key.groupId())
+                  == null);
       request.sendAttempt();
       expireItems();
     }
@@ -162,7 +244,7 @@ public final class RequestBatcher<T> {
         return;
       }
       for (; completedCount < items.size(); completedCount++) {
-        items.get(completedCount).callback().onResponse(results.get(completedCount));
+        completeItem(items.get(completedCount), results.get(completedCount));
       }
       queue.finishRequest();
     }
@@ -170,7 +252,15 @@ public final class RequestBatcher<T> {
     @Override
     public void onFailure(RequestException failure) {
       while (completedCount < items.size()) {
-        items.get(completedCount++).callback().onFailure(failure);
+        PendingItem<T> item = items.get(completedCount++);
+        if (failure.getErrorCode() == ErrorCode.GROUP_NOT_FOUND) {
+          completeItem(item, ErrorCode.REPLICA_UNAVAILABLE);
+        } else if (failure.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST) {
+          // Release 0.3.0 removes a group only after its last transaction and timer have ended.
+          failWithoutGroup(item);
+        } else {
+          item.callback().onFailure(failure);
+        }
       }
       queue.finishRequest();
     }

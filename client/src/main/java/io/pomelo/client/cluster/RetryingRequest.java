@@ -3,6 +3,7 @@ package io.pomelo.client.cluster;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.protocol.ErrorCode;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /** The attempts of one idempotent request to a leader. */
 final class RetryingRequest<T> implements Callback<T> {
@@ -11,6 +12,7 @@ final class RetryingRequest<T> implements Callback<T> {
   private final Call<T> call;
   private final Callback<T> callback;
   private final long deadlineNanos;
+  private BooleanSupplier isGroupRemoved = () -> false;
   private int failureCount;
   private boolean outcomeUnknown;
   private String lastFailure = "no response";
@@ -26,6 +28,13 @@ final class RetryingRequest<T> implements Callback<T> {
     this.call = call;
     this.callback = callback;
     deadlineNanos = runtime.getClock().getMonotonicNanos() + timeout.toNanos();
+  }
+
+  /**
+   * Makes the request fail with GROUP_NOT_FOUND, instead of a retry, once {@code condition} holds.
+   */
+  void setRemovalCondition(BooleanSupplier condition) {
+    isGroupRemoved = condition;
   }
 
   void sendAttempt() {
@@ -45,6 +54,9 @@ final class RetryingRequest<T> implements Callback<T> {
     if (!failure.isRetryable()) {
       callback.onFailure(
           new RequestException(failure.getErrorCode(), failure.getMessage(), outcomeUnknown));
+    } else if (isGroupRemoved.getAsBoolean()) {
+      callback.onFailure(
+          new RequestException(ErrorCode.GROUP_NOT_FOUND, "the group was removed", outcomeUnknown));
     } else if (delay.compareTo(getRemainingTime()) < 0) {
       leader.scheduleRetry(delay, getRemainingTime().minus(delay), this::sendAttempt);
     } else {

@@ -99,7 +99,8 @@ final class SourceReader {
     ByteBuf record = Unpooled.wrappedBuffer(bytes);
     StoredMessage stored =
         new StoredMessage(
-            view.toMessageId(groupId, found.position()), MessageRecord.getDeliverAtMs(record, 0));
+            view.toMessageId(groupId, found.position()).toOriginalId(record, 0),
+            MessageRecord.getDeliverAtMs(record, 0));
     return view.findQueue(groupId, MessageRecord.getQueueId(record, 0))
         .map(
             location ->
@@ -111,7 +112,9 @@ final class SourceReader {
                     found.offset() == FoundMessage.NONE ? null : found.offset(),
                     found.transactionPosition() == FoundMessage.NONE
                         ? null
-                        : view.toMessageId(groupId, found.transactionPosition()).toString(),
+                        : found.transactionPosition() == found.position()
+                            ? stored.getMessageId()
+                            : view.toMessageId(groupId, found.transactionPosition()).toString(),
                     stored.getTimerHandle().orElse(null),
                     found.deliveries(),
                     MessageRecord.getCreatedAtMs(record, 0),

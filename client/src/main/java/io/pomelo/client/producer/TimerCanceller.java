@@ -4,9 +4,11 @@ import io.pomelo.client.CancelResult;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.RequestBatcher;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.move.OwnerRequest;
 import io.pomelo.protocol.security.NamePatterns;
 import io.pomelo.protocol.timer.CancelTimersRequest;
 import io.pomelo.protocol.timer.CancelTimersRequest.Timer;
@@ -28,7 +30,18 @@ public final class TimerCanceller {
         new RequestBatcher<>(
             cluster,
             CancelTimersRequest.MAX_TIMERS,
-            timers -> createCall(new CancelTimersRequest(timers, topics)));
+            timers -> createCall(FrameType.CANCEL_TIMERS, new CancelTimersRequest(timers, topics)),
+            (originGroupId, timers) ->
+                createCall(
+                    FrameType.CANCEL_MOVED_TIMERS,
+                    new OwnerRequest(
+                        originGroupId,
+                        timers.stream()
+                            .map(
+                                timer ->
+                                    new OwnerRequest.Item(timer.position(), timer.deliverAtMs()))
+                            .toList(),
+                        topics)));
   }
 
   public CompletableFuture<CancelResult> cancelTimer(String timerHandle) {
@@ -47,9 +60,8 @@ public final class TimerCanceller {
         .thenApply(result -> toCancelResult(timerHandle, result));
   }
 
-  private static Call<List<ErrorCode>> createCall(CancelTimersRequest request) {
-    return new Call<>(
-        FrameType.CANCEL_TIMERS, request, body -> CancelTimersResponse.decode(body).results());
+  private static Call<List<ErrorCode>> createCall(FrameType type, Encodable request) {
+    return new Call<>(type, request, body -> CancelTimersResponse.decode(body).results());
   }
 
   private static CancelResult toCancelResult(String timerHandle, ErrorCode result) {

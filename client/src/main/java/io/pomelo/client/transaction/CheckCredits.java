@@ -4,6 +4,7 @@ import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.LeaderChannel;
+import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.cluster.RequestException;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.frame.FrameType;
@@ -26,8 +27,8 @@ final class CheckCredits implements Callback<Encodable> {
   private final int limit;
   private final IntSupplier minCredits;
 
-  /** The log positions of the transactions whose check is queued or running. */
-  private final Set<Long> activePositions = new HashSet<>();
+  /** The transactions whose check is queued or running. */
+  private final Set<MessageId> activeIds = new HashSet<>();
 
   private long lastGrantNanos;
   private boolean grantInFlight;
@@ -45,12 +46,12 @@ final class CheckCredits implements Callback<Encodable> {
   }
 
   /** Spends a credit, or returns false if the transaction's previous check is still active. */
-  boolean tryAcquireCredit(long position) {
-    return activePositions.add(position);
+  boolean tryAcquireCredit(MessageId transactionId) {
+    return activeIds.add(transactionId);
   }
 
-  void releaseCredit(long position) {
-    activePositions.remove(position);
+  void releaseCredit(MessageId transactionId) {
+    activeIds.remove(transactionId);
     grantOutdated = true;
   }
 
@@ -65,7 +66,7 @@ final class CheckCredits implements Callback<Encodable> {
     grantOutdated = false;
     lastGrantNanos = nowNanos;
     // Checks that cross a grant on the wire can overdraw the limit.
-    int creditCount = Math.max(minCredits.getAsInt(), limit - activePositions.size());
+    int creditCount = Math.max(minCredits.getAsInt(), limit - activeIds.size());
     leader.sendRequest(
         Call.withEmptyResponse(
             FrameType.GRANT_CHECK_CREDITS,

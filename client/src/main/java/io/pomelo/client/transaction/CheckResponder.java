@@ -41,7 +41,7 @@ public final class CheckResponder implements NodeListener {
   private static final int MIN_CREDITS_PER_GROUP = 16;
 
   private record Check(
-      MessageId transactionId, OpenTransaction transaction, CheckCredits credits) {}
+      MessageId transactionId, OpenTransaction transaction, int groupId, CheckCredits credits) {}
 
   private final ClusterClient cluster;
   private final ClientRuntime runtime;
@@ -104,21 +104,23 @@ public final class CheckResponder implements NodeListener {
     ClusterMetadata metadata = cluster.getMetadataCache().getMetadata();
     NodeMetadata node = metadata.findNode(nodeId);
     if (node == null) {
-      // The group has been removed since it sent the checks, so they are all decided.
+      // The group has been removed since it sent the checks, and their new owner repeats them.
       return;
     }
     int groupId = node.groupId();
     CheckCredits credits = getCredits(metadata, groupId);
-    for (TransactionDescription description : TransactionList.decode(body).transactions()) {
+    TransactionList checks = TransactionList.decode(body);
+    for (TransactionDescription description : checks.transactions()) {
+      MessageId transactionId =
+          new MessageId(metadata.getClusterId(), checks.getTransactionId(groupId, description));
       if (description.producerGroup().equals(producerGroup)
-          && credits.tryAcquireCredit(description.position())) {
-        MessageId transactionId =
-            new MessageId(metadata.getClusterId(), groupId, description.position());
+          && credits.tryAcquireCredit(transactionId)) {
         queuedChecks.add(
             new Check(
                 transactionId,
                 TransactionListing.toOpenTransaction(
                     transactionId, description, /* keyUnreadable= */ false),
+                groupId,
                 credits));
       }
     }
@@ -197,8 +199,8 @@ public final class CheckResponder implements NodeListener {
     } else if (state != TransactionState.UNKNOWN) {
       sendDecision(check, state == TransactionState.COMMITTED);
     }
-    check.credits().releaseCredit(check.transactionId().position());
-    if (isCheckedGroup.test(check.transactionId().groupId())) {
+    check.credits().releaseCredit(check.transactionId());
+    if (isCheckedGroup.test(check.groupId())) {
       check.credits().sendGrantIfDue();
     }
     startChecks();

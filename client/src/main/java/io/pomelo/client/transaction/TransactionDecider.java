@@ -5,9 +5,11 @@ import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.cluster.RequestBatcher;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.move.OwnerRequest;
 import io.pomelo.protocol.security.NamePatterns;
 import io.pomelo.protocol.transaction.DecideTransactionsRequest;
 import io.pomelo.protocol.transaction.DecideTransactionsRequest.Decision;
@@ -29,7 +31,22 @@ public final class TransactionDecider {
         new RequestBatcher<>(
             cluster,
             DecideTransactionsRequest.MAX_DECISIONS,
-            decisions -> createCall(new DecideTransactionsRequest(decisions, producerGroups)));
+            decisions ->
+                createCall(
+                    FrameType.DECIDE_TRANSACTIONS,
+                    new DecideTransactionsRequest(decisions, producerGroups)),
+            (originGroupId, decisions) ->
+                createCall(
+                    FrameType.DECIDE_MOVED_TRANSACTIONS,
+                    new OwnerRequest(
+                        originGroupId,
+                        decisions.stream()
+                            .map(
+                                decision ->
+                                    OwnerRequest.Item.ofDecision(
+                                        decision.position(), decision.commit()))
+                            .toList(),
+                        producerGroups)));
   }
 
   /** Decides the transaction whose id has the text form {@code transactionId}. */
@@ -52,11 +69,8 @@ public final class TransactionDecider {
         .thenAccept(result -> checkResult(transactionId, commit, result));
   }
 
-  private static Call<List<ErrorCode>> createCall(DecideTransactionsRequest request) {
-    return new Call<>(
-        FrameType.DECIDE_TRANSACTIONS,
-        request,
-        body -> DecideTransactionsResponse.decode(body).results());
+  private static Call<List<ErrorCode>> createCall(FrameType type, Encodable request) {
+    return new Call<>(type, request, body -> DecideTransactionsResponse.decode(body).results());
   }
 
   private static void checkResult(MessageId transactionId, boolean commit, ErrorCode result) {

@@ -115,7 +115,7 @@ public final class TransactionListing {
             .map(
                 description ->
                     toOpenTransaction(
-                        new MessageId(clusterId, groupId, description.position()),
+                        new MessageId(clusterId, response.getTransactionId(groupId, description)),
                         description,
                         response.unreadablePositions().contains(description.position())))
             .filter(filter)

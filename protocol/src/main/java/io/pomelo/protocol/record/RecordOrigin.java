@@ -58,6 +58,10 @@ public record RecordOrigin(int groupId, long recordId, long visibleAtMs) {
     MessageRecord.setQueueId(target, start, queueId);
   }
 
+  public GlobalRecordId toGlobalId() {
+    return new GlobalRecordId(groupId, recordId);
+  }
+
   private RecordOrigin withFirstTime(long timeMs) {
     return visibleAtMs == NOT_VISIBLE ? new RecordOrigin(groupId, recordId, timeMs) : this;
   }

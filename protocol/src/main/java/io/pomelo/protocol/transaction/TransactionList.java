@@ -3,7 +3,10 @@ package io.pomelo.protocol.transaction;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.record.GlobalRecordId;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The body of a LIST_TRANSACTIONS response, and of a CHECK_TRANSACTIONS push. A push names one
@@ -11,25 +14,41 @@ import java.util.List;
  *
  * @param unreadablePositions the listed transactions whose key is empty because the leader cannot
  *     read their record. A broker before version 0.3 sends none
+ * @param origins the ids of the listed transactions that have moved here, by their position
  */
 public record TransactionList(
-    List<TransactionDescription> transactions, List<Long> unreadablePositions)
+    List<TransactionDescription> transactions,
+    List<Long> unreadablePositions,
+    Map<Long, GlobalRecordId> origins)
     implements Encodable {
   public TransactionList(List<TransactionDescription> transactions) {
-    this(transactions, List.of());
+    this(transactions, List.of(), Map.of());
   }
 
   public static TransactionList decode(ByteBuf source) {
-    return new TransactionList(
-        Wire.readList(source, TransactionDescription::decode),
-        source.isReadable() ? Wire.readList(source, ByteBuf::readLong) : List.of());
+    List<TransactionDescription> transactions =
+        Wire.readList(source, TransactionDescription::decode);
+    List<Long> unreadablePositions =
+        source.isReadable() ? Wire.readList(source, ByteBuf::readLong) : List.of();
+    Map<Long, GlobalRecordId> origins = new LinkedHashMap<>();
+    while (source.isReadable()) {
+      origins.put(source.readLong(), GlobalRecordId.decode(source));
+    }
+    return new TransactionList(transactions, unreadablePositions, origins);
+  }
+
+  /** Returns the id that the producer of a transaction in the list of {@code groupId} has. */
+  public GlobalRecordId getTransactionId(int groupId, TransactionDescription transaction) {
+    return origins.getOrDefault(
+        transaction.position(), new GlobalRecordId(groupId, transaction.position()));
   }
 
   @Override
   public void encode(ByteBuf target) {
     Wire.writeList(target, transactions);
-    if (!unreadablePositions.isEmpty()) {
+    if (!unreadablePositions.isEmpty() || !origins.isEmpty()) {
       Wire.writeList(target, unreadablePositions, ByteBuf::writeLong);
     }
+    origins.forEach((position, origin) -> origin.encode(target.writeLong(position)));
   }
 }

@@ -118,6 +118,8 @@ public final class RequestAuthorizer {
           REPORT_MEMBERS ->
           this::denyRequest;
       case REPORT_BUDGET, RESERVE_QUEUES -> this::denyRequest;
+      case READ_SHARD, DECIDE_MOVE, CANCEL_OWNED_TIMERS, DECIDE_OWNED_TRANSACTIONS, RELAY_CHECKS ->
+          this::denyRequest;
       case AUTHENTICATE, CHECK_TRANSACTIONS, ASSIGNMENT_CHANGED, DELIVER, STREAM_CLOSED ->
           this::denyRequest;
       case BOOTSTRAP,
@@ -158,9 +160,10 @@ public final class RequestAuthorizer {
       case GRANT_CHECK_CREDITS ->
           checkName(
               PRODUCER_GROUP, source -> GrantCheckCreditsRequest.decode(source).producerGroup());
-      // The handlers of these two check each item, because only its record names its owner.
-      case DECIDE_TRANSACTIONS -> () -> principal.checkAnyPermission(PRODUCER_GROUP);
-      case CANCEL_TIMERS -> () -> principal.checkAnyPermission(PRODUCE);
+      // The handlers of these check each item, because only its record names its owner.
+      case DECIDE_TRANSACTIONS, DECIDE_MOVED_TRANSACTIONS ->
+          () -> principal.checkAnyPermission(PRODUCER_GROUP);
+      case CANCEL_TIMERS, CANCEL_MOVED_TIMERS -> () -> principal.checkAnyPermission(PRODUCE);
 
       case JOIN_GROUP -> checkBody(JoinGroupRequest::decode, this::checkJoin);
       case HEARTBEAT -> checkMembership(source -> HeartbeatRequest.decode(source).membershipId());

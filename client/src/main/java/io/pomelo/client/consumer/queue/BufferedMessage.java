@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.client.ReceivedMessage;
+import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.consumer.options.ConsumerOptions;
 import io.pomelo.client.consumer.origin.MessageOrigin;
 import io.pomelo.client.consumer.origin.OriginTopic;
@@ -33,6 +34,9 @@ public final class BufferedMessage implements ReceivedMessage {
   private final int queueIndex;
   private final String topicName;
 
+  /** The id of a record that has moved here from another group. */
+  private final @Nullable String importedId;
+
   private final @Nullable MessageOrigin origin;
   private final @Nullable OriginTopic originTopic;
   private @Nullable BufferedMessage next;
@@ -58,15 +62,19 @@ public final class BufferedMessage implements ReceivedMessage {
     this.queueIndex = queue.getQueueIndex();
     this.topicName = queue.getTopicName();
     this.refetched = refetched;
+    this.importedId =
+        MessageRecord.hasFlag(buffer, index, MessageRecord.FLAG_IMPORTED)
+            ? new MessageId(queue.getClusterMetadata().getClusterId(), 0, position)
+                .toOriginalId(buffer, index)
+                .toString()
+            : null;
     Map<String, String> retryProperties =
         queue.isRetryQueue() ? MessageRecord.getProperties(buffer, index) : Map.of();
     this.origin =
         retryProperties.isEmpty()
             ? null
             : MessageOrigin.fromRetry(
-                retryProperties,
-                queue.formatMessageId(position),
-                MessageRecord.getCreatedAtMs(buffer, index));
+                retryProperties, formatRecordId(), MessageRecord.getCreatedAtMs(buffer, index));
     this.originTopic =
         origin == null ? null : OriginTopic.fromProperties(origin.topic(), retryProperties);
   }
@@ -83,7 +91,11 @@ public final class BufferedMessage implements ReceivedMessage {
 
   @Override
   public String getMessageId() {
-    return origin == null ? queue.formatMessageId(position) : origin.messageId();
+    return origin == null ? formatRecordId() : origin.messageId();
+  }
+
+  private String formatRecordId() {
+    return importedId == null ? queue.formatMessageId(position) : importedId;
   }
 
   @Override
