@@ -10,6 +10,7 @@ import io.pomelo.storage.log.LogRangeException;
 import io.pomelo.storage.log.LogRetention;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
+import io.pomelo.storage.log.ReferenceChecksum;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,7 +52,8 @@ public final class LocalLogStorage implements RecordReader, LogRetention {
   }
 
   @Override
-  public void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback) {
+  public void readRecords(
+      long[] positions, int[] sizes, int[] checksums, int count, ReadCallback callback) {
     ByteBuf records = Unpooled.buffer();
     for (int i = 0; i < count; i++) {
       if (damaged || positions[i] < damagedEndPosition || positions[i] < startPosition) {
@@ -60,6 +62,10 @@ public final class LocalLogStorage implements RecordReader, LogRetention {
         return;
       }
       records.writeBytes(log.readBytes(positions[i], sizes[i]));
+      if (!ReferenceChecksum.retainIfMatching(checksums[i], records, sizes[i])) {
+        throw new AssertionError(
+            "the reference to position " + positions[i] + " has the wrong checksum");
+      }
     }
     completeRead(() -> callback.onRead(records));
   }
@@ -69,7 +75,12 @@ public final class LocalLogStorage implements RecordReader, LogRetention {
     if (position < startPosition || !log.hasBytes(position, MessageRecord.HEADER_SIZE)) {
       completeRead(() -> callback.onFailure(new LogRangeException("no log position " + position)));
     } else {
-      readRecords(new long[] {position}, new int[] {MessageRecord.HEADER_SIZE}, 1, callback);
+      readRecords(
+          new long[] {position},
+          new int[] {MessageRecord.HEADER_SIZE},
+          new int[] {ReferenceChecksum.NONE},
+          1,
+          callback);
     }
   }
 

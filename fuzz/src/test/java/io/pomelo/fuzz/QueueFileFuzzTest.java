@@ -3,6 +3,7 @@ package io.pomelo.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.ManualExecutors;
 import io.pomelo.storage.checkpoint.Checkpoint;
@@ -32,7 +33,7 @@ class QueueFileFuzzTest {
     ManualExecutors executors = new ManualExecutors();
     QueueIndexStore store = openStore(fileSystem, executors, Checkpoint.EMPTY);
     for (int position = 0; position < ENTRY_COUNT; position++) {
-      store.append(position * QUEUE_COUNT / ENTRY_COUNT, position, 1, 0, 0, position);
+      store.append(position * QUEUE_COUNT / ENTRY_COUNT, position, 1, 1, 0, 0, position);
       store.poll();
       executors.runAll();
     }
@@ -96,6 +97,7 @@ class QueueFileFuzzTest {
     return QueueIndexStore.open(
         new QueueStoreContext(fileSystem, executors.getExecutors(), FileMutator.DIRECTORY),
         32 << 10,
-        recovered);
+        recovered,
+        () -> FormatVersion.CURRENT);
   }
 }

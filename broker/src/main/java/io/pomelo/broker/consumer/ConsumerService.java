@@ -204,8 +204,9 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   }
 
   @Override
-  public void onMessagePublished(int queueId, long offset, long position, int size, int tagHash) {
-    streams.onMessagePublished(queueId, offset, position, size, tagHash);
+  public void onMessagePublished(
+      int queueId, long offset, long position, int size, int checksum, int tagHash) {
+    streams.onMessagePublished(queueId, offset, position, size, checksum, tagHash);
   }
 
   @Override

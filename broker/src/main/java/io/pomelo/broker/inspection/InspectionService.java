@@ -128,6 +128,7 @@ public final class InspectionService implements BrokerComponent {
                 scan.isHalf() ? MessageState.HALF : MessageState.WAITING,
                 scan.getPosition(),
                 scan.getSize(),
+                scan.getChecksum(),
                 FoundMessage.NONE,
                 scan.findAwaitedTransaction()));
       }
@@ -166,6 +167,7 @@ public final class InspectionService implements BrokerComponent {
                       match.isCancelled() ? MessageState.CANCELLED : MessageState.SCHEDULED,
                       match.position(),
                       match.size(),
+                      match.checksum(),
                       FoundMessage.NONE,
                       FoundMessage.NONE));
             }

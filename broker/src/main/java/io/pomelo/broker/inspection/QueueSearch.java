@@ -122,7 +122,7 @@ final class QueueSearch {
         page.sendPage(null);
         return;
       }
-      if (find.matchesReference(position, entries.getKeyHash(index), entries.getSize(index))
+      if (find.matchesReference(position, entries.getLowKeyHash(index), entries.getSize(index))
           && position < recordEnd
           && visiblePosition >= getFirstVisiblePosition()) {
         long offset = entries.getFirstOffset() + index;
@@ -132,6 +132,7 @@ final class QueueSearch {
                 MessageState.VISIBLE,
                 position,
                 entries.getSize(index),
+                entries.getChecksum(index),
                 offset,
                 FoundMessage.NONE);
         // The time of a commit or a firing is known only from its command's timestamp, which may

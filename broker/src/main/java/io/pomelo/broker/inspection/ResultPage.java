@@ -100,6 +100,7 @@ final class ResultPage {
     recordReader.readRecords(
         candidates.stream().mapToLong(SearchCandidate::position).toArray(),
         candidates.stream().mapToInt(SearchCandidate::size).toArray(),
+        candidates.stream().mapToInt(SearchCandidate::checksum).toArray(),
         candidates.size(),
         new ReadCallback() {
           @Override

@@ -13,5 +13,6 @@ record SearchCandidate(
     MessageState state,
     long position,
     int size,
+    int checksum,
     long offset,
     long transactionPosition) {}

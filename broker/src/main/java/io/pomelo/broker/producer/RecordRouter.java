@@ -18,6 +18,7 @@ import io.pomelo.protocol.producer.ProduceResponse.Rejection;
 import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.protocol.producer.StoredAttempt;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.storage.log.ReferenceChecksum;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -257,17 +258,18 @@ final class RecordRouter {
     int queueId = MessageRecord.getQueueId(records, index);
     int size = MessageRecord.getSize(records, index);
     int tagHash = MessageRecord.getTagHash(records, index);
-    int keyHash = (int) MessageRecord.getKeyHash(records, index);
+    int checksum = ReferenceChecksum.of(records, index);
+    long keyHash = MessageRecord.getKeyHash(records, index);
     long deliverAtMs = MessageRecord.getDeliverAtMs(records, index);
     if (MessageRecord.hasFlag(records, index, MessageRecord.FLAG_TRANSACTIONAL)) {
       transactions.openTransaction(
           records, index, position, session.getId(), session.getProducerGroup());
     } else if (deliverAtMs != MessageRecord.NOT_DELAYED) {
-      timers.scheduleTimer(deliverAtMs, queueId, position, size, tagHash, keyHash);
+      timers.scheduleTimer(deliverAtMs, queueId, position, size, checksum, tagHash, keyHash);
     } else if (checkedKeyBacklog > 0) {
       transactions.holdMessage(records, index, position);
     } else {
-      queues.publishMessage(queueId, position, size, tagHash, keyHash);
+      queues.publishMessage(queueId, position, size, checksum, tagHash, keyHash);
     }
   }
 

@@ -33,7 +33,7 @@ final class IndexScan implements ReferenceScan {
       }
       if (cursor.hasEntry() && cursor.getAttribute() < visibleEndPosition) {
         if (cursor.getAttribute() >= queues.getExpiredPosition(queueId)) {
-          visitor.visitReference(cursor.getPosition(), cursor.getSize());
+          visitor.visitReference(cursor.getPosition(), cursor.getSize(), cursor.getChecksum());
         }
         cursor.nextEntry();
       } else if (++row < queues.getRowLimit()) {

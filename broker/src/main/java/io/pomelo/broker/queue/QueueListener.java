@@ -5,7 +5,8 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 /** Observes the queue table during apply. */
 public interface QueueListener {
   /** Called once per message, after its index entry is appended. */
-  void onMessagePublished(int queueId, long offset, long position, int size, int tagHash);
+  void onMessagePublished(
+      int queueId, long offset, long position, int size, int checksum, int tagHash);
 
   /** Like {@link QueueTable#prefetchQueue}, for {@link #onMessagePublished}. */
   default long prefetchQueue(int queueId) {

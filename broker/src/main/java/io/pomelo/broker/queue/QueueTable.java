@@ -101,7 +101,8 @@ public final class QueueTable implements BrokerComponent {
         QueueIndexStore.open(
             new QueueStoreContext(context.fileSystem(), context.executors(), context.directory()),
             context.options().getIndexMemoryBytes(),
-            checkpoint);
+            checkpoint,
+            context.log()::getFormatVersion);
     offsetEpochs = new OffsetEpochTable(checkpoint);
     context.recordIds().addRestoreListener(this::beginOffsetEpoch);
     seals = new QueueSeals(indexStore);
@@ -343,13 +344,15 @@ public final class QueueTable implements BrokerComponent {
   }
 
   /** Appends a message to its queue during apply. A message of a deleted topic is dropped. */
-  public void publishMessage(int queueId, long position, int size, int tagHash, int keyHash) {
+  public void publishMessage(
+      int queueId, long position, int size, int checksum, int tagHash, long keyHash) {
     long visiblePosition = dispatcher.getCommandPosition();
     // A record of the current command cannot precede its queue, which saves a cache miss.
     if ((position < visiblePosition ? findTopic(queueId, position) : findTopic(queueId)) == null) {
       return;
     }
-    long offset = indexStore.append(queueId, position, size, tagHash, keyHash, visiblePosition);
+    long offset =
+        indexStore.append(queueId, position, size, checksum, tagHash, keyHash, visiblePosition);
     int row = QueueIds.getRow(queueId);
     visibleEndPositions[row] = visiblePosition + 1;
     publishedBytes[row] += size;
@@ -357,7 +360,7 @@ public final class QueueTable implements BrokerComponent {
     timeline.addMessage(visiblePosition, position, dispatcher.getCommandTimestampMs());
     lowestRecordPosition = Math.min(lowestRecordPosition, position);
     for (int i = 0; i < listeners.size(); i++) {
-      listeners.get(i).onMessagePublished(queueId, offset, position, size, tagHash);
+      listeners.get(i).onMessagePublished(queueId, offset, position, size, checksum, tagHash);
     }
   }
 

@@ -120,7 +120,8 @@ public final class RelocatedRecords implements BrokerComponent {
       }
 
       @Override
-      public void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback) {
+      public void readRecords(
+          long[] positions, int[] sizes, int[] checksums, int count, ReadCallback callback) {
         List<Consumer<ByteBuf>> edits = new ArrayList<>();
         int byteCount = 0;
         for (int i = 0; i < count; i++) {
@@ -134,6 +135,7 @@ public final class RelocatedRecords implements BrokerComponent {
         stored.readRecords(
             positions,
             sizes,
+            checksums,
             count,
             edits.isEmpty()
                 ? callback

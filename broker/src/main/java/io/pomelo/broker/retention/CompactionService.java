@@ -69,8 +69,8 @@ public final class CompactionService implements BrokerComponent {
   /** A live record that no replica can read fails each pass toward a required position. */
   private static final long MAX_REQUIRED_DELAY_MS = 20_000;
 
-  /** A collected reference, and its copy for sorting. */
-  private static final int REFERENCE_BYTES = 16;
+  /** A collected reference with its checksum, and their copies for sorting. */
+  private static final int REFERENCE_BYTES = 32;
 
   private final BrokerContext context;
   private final CompactedStore store;

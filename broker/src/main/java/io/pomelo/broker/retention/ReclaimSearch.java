@@ -77,7 +77,8 @@ final class ReclaimSearch implements IndexWalk {
   @Override
   public ScanStatus runStep() throws IOException {
     if (hiddenScan != null) {
-      ScanStatus status = hiddenScan.advanceScan(histogram::addLiveRecord);
+      ScanStatus status =
+          hiddenScan.advanceScan((position, size, _) -> histogram.addLiveRecord(position, size));
       if (status != ScanStatus.COMPLETE) {
         return status;
       }

@@ -123,13 +123,20 @@ public final class TimerService implements BrokerComponent {
    * Schedules a delayed message during apply. It fires in a later command even if it is overdue.
    */
   public void scheduleTimer(
-      long deliverAtMs, int queueId, long position, int size, int tagHash, int keyHash) {
+      long deliverAtMs,
+      int queueId,
+      long position,
+      int size,
+      int checksum,
+      int tagHash,
+      long keyHash) {
     store.scheduleTimer(
         deliverAtMs,
         context.dispatcher().getCommandTimestampMs(),
         queueId,
         position,
         size,
+        checksum,
         tagHash,
         keyHash);
     boolean wasCancelledWhileHeld = heldTimers.removeTimer(position);
@@ -281,12 +288,13 @@ public final class TimerService implements BrokerComponent {
     return true;
   }
 
-  private void publishTimer(int queueId, long position, int size, int tagHash, int keyHash) {
+  private void publishTimer(
+      int queueId, long position, int size, int checksum, int tagHash, long keyHash) {
     TopicMetadata topic = queueTable.findTopic(queueId);
     if (topic != null) {
       historyWeights.addTimer(topic.topicId());
     }
-    queueTable.publishMessage(queueId, position, size, tagHash, keyHash);
+    queueTable.publishMessage(queueId, position, size, checksum, tagHash, keyHash);
   }
 
   private boolean applySplit(Command command) {

@@ -51,6 +51,10 @@ public final class HeldMessageScan {
     return messages.getSize(row);
   }
 
+  public int getChecksum() {
+    return messages.getChecksum(row);
+  }
+
   public int getQueueId() {
     return messages.getQueueId(row);
   }

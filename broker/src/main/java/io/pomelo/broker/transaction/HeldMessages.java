@@ -25,7 +25,10 @@ final class HeldMessages {
   private static final int POSITION = 0;
   private static final int SIZE = 1;
   private static final int QUEUE_ID = 2;
-  private static final int TAG_HASH = 3;
+
+  /** The checksum is the high half, so a message without one is encoded as in version 3. */
+  private static final int CHECKSUM_AND_TAG_HASH = 3;
+
   private static final int KEY_HASH = 4;
   private static final int DELIVER_AT = 5;
   private static final int STATE = 6;
@@ -48,13 +51,17 @@ final class HeldMessages {
   }
 
   /** Adds an undecided reference to the record at {@code index}, stored at log {@code position}. */
-  int addMessage(ByteBuf buffer, int index, long position) {
+  int addMessage(ByteBuf buffer, int index, long position, int checksum) {
     int message = allocateMessage();
     rows.set(message, POSITION, position);
     rows.set(message, TRANSACTION_POSITION, position);
     rows.set(message, SIZE, MessageRecord.getSize(buffer, index));
     rows.set(message, QUEUE_ID, MessageRecord.getQueueId(buffer, index));
-    rows.set(message, TAG_HASH, Integer.toUnsignedLong(MessageRecord.getTagHash(buffer, index)));
+    rows.set(
+        message,
+        CHECKSUM_AND_TAG_HASH,
+        (long) checksum << Integer.SIZE
+            | Integer.toUnsignedLong(MessageRecord.getTagHash(buffer, index)));
     rows.set(message, KEY_HASH, MessageRecord.getKeyHash(buffer, index));
     rows.set(message, DELIVER_AT, MessageRecord.getDeliverAtMs(buffer, index));
     return message;
@@ -91,7 +98,7 @@ final class HeldMessages {
         int endRow = Math.min(rows.getCapacity(), row + STEP_REFERENCES);
         for (; row < endRow; row++) {
           if (getSize(row) > 0) {
-            visitor.visitReference(getPosition(row), getSize(row));
+            visitor.visitReference(getPosition(row), getSize(row), getChecksum(row));
           }
         }
         return row >= rows.getCapacity() ? ScanStatus.COMPLETE : ScanStatus.YIELDED;
@@ -116,7 +123,11 @@ final class HeldMessages {
   }
 
   int getTagHash(int message) {
-    return rows.getInt(message, TAG_HASH);
+    return rows.getInt(message, CHECKSUM_AND_TAG_HASH);
+  }
+
+  int getChecksum(int message) {
+    return (int) (rows.get(message, CHECKSUM_AND_TAG_HASH) >> Integer.SIZE);
   }
 
   long getKeyHash(int message) {

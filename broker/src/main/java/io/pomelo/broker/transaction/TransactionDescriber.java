@@ -62,6 +62,7 @@ final class TransactionDescriber {
         new ArrayList<>();
     private final long[] positions = new long[MAX_BATCH_SIZE];
     private final int[] sizes = new int[MAX_BATCH_SIZE];
+    private final int[] checksums = new int[MAX_BATCH_SIZE];
     private final List<Long> unreadablePositions = new ArrayList<>();
     private int byteCount;
 
@@ -82,6 +83,7 @@ final class TransactionDescriber {
       long id = recordIds.toId(transactions.getPosition(transaction));
       positions[getSize()] = messages.getPosition(message);
       sizes[getSize()] = messages.getSize(message);
+      checksums[getSize()] = messages.getChecksum(message);
       byteCount += messages.getSize(message);
       String topic = getTopicName(message);
       String producerGroup = transactions.getProducerGroup(transaction);
@@ -129,6 +131,7 @@ final class TransactionDescriber {
       recordReader.readRecords(
           Arrays.copyOfRange(positions, start, end),
           Arrays.copyOfRange(sizes, start, end),
+          Arrays.copyOfRange(checksums, start, end),
           count,
           new ReadCallback() {
             @Override

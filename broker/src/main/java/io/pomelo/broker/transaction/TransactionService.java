@@ -15,6 +15,7 @@ import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.HeldMessages.State;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.ClientConnection;
@@ -36,6 +37,7 @@ import io.pomelo.protocol.transaction.ListTransactionsRequest;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
+import io.pomelo.storage.log.ReferenceChecksum;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -145,7 +147,7 @@ public final class TransactionService implements BrokerComponent {
 
   /** Holds a plain message whose key has a backlog, until that backlog is released. */
   public void holdMessage(ByteBuf buffer, int index, long position) {
-    int message = messages.addMessage(buffer, index, position);
+    int message = addMessage(buffer, index, position);
     messages.setState(message, State.DELIVERABLE);
     fifos.appendMessage(message);
     memory.countWaitingMessage(message, 1);
@@ -339,8 +341,17 @@ public final class TransactionService implements BrokerComponent {
         && MessageRecord.getDeliverAtMs(buffer, index) == MessageRecord.NOT_DELAYED;
   }
 
+  private int addMessage(ByteBuf buffer, int index, long position) {
+    boolean storesChecksum = context.log().getFormatVersion() >= FormatVersion.V4;
+    return messages.addMessage(
+        buffer,
+        index,
+        position,
+        storesChecksum ? ReferenceChecksum.of(buffer, index) : ReferenceChecksum.NONE);
+  }
+
   private int holdHalfMessage(ByteBuf buffer, int index, long position) {
-    int message = messages.addMessage(buffer, index, position);
+    int message = addMessage(buffer, index, position);
     TopicMetadata topic = Objects.requireNonNull(queues.findTopic(messages.getQueueId(message)));
     if (messages.isDelayed(message)) {
       timers.holdTimer(position);
@@ -494,7 +505,8 @@ public final class TransactionService implements BrokerComponent {
   private void releaseMessage(int message) {
     long position = messages.getPosition(message);
     int queueId = messages.getQueueId(message);
-    int keyHash = (int) messages.getKeyHash(message);
+    int checksum = messages.getChecksum(message);
+    long keyHash = messages.getKeyHash(message);
     boolean deliverable = messages.getState(message) == State.DELIVERABLE;
     if (messages.isDelayed(message)) {
       if (deliverable) {
@@ -503,6 +515,7 @@ public final class TransactionService implements BrokerComponent {
             queueId,
             position,
             messages.getSize(message),
+            checksum,
             messages.getTagHash(message),
             keyHash);
       } else {
@@ -510,7 +523,12 @@ public final class TransactionService implements BrokerComponent {
       }
     } else if (deliverable) {
       queues.publishMessage(
-          queueId, position, messages.getSize(message), messages.getTagHash(message), keyHash);
+          queueId,
+          position,
+          messages.getSize(message),
+          checksum,
+          messages.getTagHash(message),
+          keyHash);
       queues.extendHandover(queueId);
     }
     messages.freeMessage(message);

@@ -73,7 +73,8 @@ class LogTimeSearchTest {
     }
 
     @Override
-    public void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback) {
+    public void readRecords(
+        long[] positions, int[] sizes, int[] checksums, int count, ReadCallback callback) {
       throw new UnsupportedOperationException("a time search reads headers only");
     }
 

@@ -70,7 +70,7 @@ class LiveRecordsTest {
     Set<Long> reported = new HashSet<>();
     ReferenceScan scan = newLiveRecords().scanReferences(fixture.log.getEndPosition());
     for (int step = 0;
-        scan.advanceScan((position, _) -> reported.add(position)) != ScanStatus.COMPLETE;
+        scan.advanceScan((position, _, _) -> reported.add(position)) != ScanStatus.COMPLETE;
         step++) {
       if (step >= undisturbedStepCount) {
         for (int i = 0; i < 10 && !transactions.isEmpty(); i++) {

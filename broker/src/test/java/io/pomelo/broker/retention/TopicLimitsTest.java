@@ -87,7 +87,7 @@ class TopicLimitsTest {
       budgetShares.add((double) readNumbers(topic).size() * RECORD_BYTES / DISK_BUDGET_BYTES);
     }
 
-    assertThat(budgetShares.getFirst()).isBetween(0.46, 0.48);
+    assertThat(budgetShares.getFirst()).isBetween(0.455, 0.475);
     assertThat(budgetShares.stream().mapToDouble(share -> share).sum()).isLessThan(0.70);
     sendNumbers(orders, 0, 1);
     assertThat(readNumbers(orders)).containsExactly(0);

@@ -180,7 +180,7 @@ final class DeadTimerTest {
     List<Long> positions = new ArrayList<>();
     ReferenceScan scan = getService().scanReferences(Long.MAX_VALUE);
     while (scan.advanceScan(
-            (position, _) -> positions.add(node.getBroker().getRecordIds().toId(position)))
+            (position, _, _) -> positions.add(node.getBroker().getRecordIds().toId(position)))
         != ScanStatus.COMPLETE) {
       node.runUntilIdle();
     }

@@ -30,7 +30,7 @@ class CheckScheduleTest {
     for (int position = 0; position < TRANSACTION_COUNT; position++) {
       int transaction =
           transactions.addTransaction(
-              messages.addMessage(record, 0, position), position % 2, "checkout", 0);
+              messages.addMessage(record, 0, position, 1), position % 2, "checkout", 0);
       schedule.scheduleFirstCheck(transaction, position, 0);
     }
     LongHashSet closedSessionIds = new LongHashSet();

@@ -11,6 +11,7 @@ import io.pomelo.protocol.record.RecordContent;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.MemoryFileSystem;
 import io.pomelo.storage.file.OpenMode;
+import io.pomelo.storage.log.ReferenceChecksum;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ class CompactedFileFuzzTest {
         long position = 1000L * REQUESTS.size();
         REQUESTS.add(
             new CompactedFileReader.RecordRequest(
-                position, record.getRecordSize(), RECORDS.writerIndex()));
+                position, record.getRecordSize(), ReferenceChecksum.NONE, RECORDS.writerIndex()));
         page.addRange(position, record.getRecordSize());
         record.writeRecord(RECORDS, 0, 0, MessageRecord.NOT_DELAYED, 0);
       }

@@ -74,6 +74,10 @@ public final class MessageRecord {
     return buffer.getInt(index);
   }
 
+  public static int getChecksum(ByteBuf buffer, int index) {
+    return buffer.getInt(index + CHECKSUM_OFFSET);
+  }
+
   public static int getQueueId(ByteBuf buffer, int index) {
     return buffer.getInt(index + QUEUE_ID_OFFSET);
   }
@@ -161,7 +165,7 @@ public final class MessageRecord {
   public static boolean isIntact(ByteBuf buffer, int index, int size) {
     return size >= HEADER_SIZE
         && getSize(buffer, index) == size
-        && buffer.getInt(index + CHECKSUM_OFFSET) == computeChecksum(buffer, index);
+        && getChecksum(buffer, index) == computeChecksum(buffer, index);
   }
 
   /**

@@ -75,17 +75,18 @@ final class BrokerCheck {
     stored
         .getTimers()
         .visitTimers(
-            (queueId, position, size, tagHash, keyHash) ->
+            (queueId, position, size, checksum, tagHash, keyHash) ->
                 sorter.addReference(
-                    new Reference(position, size, queueId, tagHash, keyHash, Reference.TIMER)));
+                    new Reference(
+                        position, size, checksum, queueId, tagHash, keyHash, Reference.TIMER)));
     ReferenceScan heldMessages = stored.getTransactions().scanReferences();
     ScanStatus status;
     do {
       status =
           heldMessages.advanceScan(
-              (position, size) ->
+              (position, size, checksum) ->
                   sorter.addReference(
-                      new Reference(position, size, 0, 0, 0, Reference.HELD_MESSAGE)));
+                      new Reference(position, size, checksum, 0, 0, 0, Reference.HELD_MESSAGE)));
     } while (status != ScanStatus.COMPLETE);
     ReferenceCheck check = new ReferenceCheck(replica, stored, findings);
     sorter.visitReferences(check::checkReference);
@@ -105,9 +106,10 @@ final class BrokerCheck {
             new Reference(
                 entries.getPosition(i),
                 entries.getSize(i),
+                entries.getChecksum(i),
                 queueId,
                 entries.getTagHash(i),
-                entries.getKeyHash(i),
+                entries.getStoredKeyHash(i),
                 offset));
         if (visiblePosition > replayStartPosition) {
           storedDigests.addEntry(queueId, entries, i);
@@ -145,7 +147,7 @@ final class BrokerCheck {
               new QueueListener() {
                 @Override
                 public void onMessagePublished(
-                    int queueId, long offset, long position, int size, int tagHash) {
+                    int queueId, long offset, long position, int size, int checksum, int tagHash) {
                   collectReplayedEntry(queueId, replayed.getQueues().getIndexStore());
                 }
 

@@ -23,6 +23,7 @@ final class IndexDigests {
     addValue(queueId, entries.getFirstOffset() + index);
     addValue(queueId, entries.getPosition(index));
     addValue(queueId, entries.getAttribute(index));
+    addValue(queueId, entries.getChecksum(index));
   }
 
   void clearQueue(int queueId) {

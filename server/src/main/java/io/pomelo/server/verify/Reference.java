@@ -2,6 +2,7 @@ package io.pomelo.server.verify;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.storage.queue.EntryBatch;
 import java.nio.ByteBuffer;
 
 /**
@@ -9,13 +10,14 @@ import java.nio.ByteBuffer;
  *
  * @param offset the queue offset of an index entry, {@link #TIMER} or {@link #HELD_MESSAGE}
  */
-record Reference(long position, int size, int queueId, int tagHash, int keyHash, long offset) {
+record Reference(
+    long position, int size, int checksum, int queueId, int tagHash, long keyHash, long offset) {
   static final long TIMER = -1;
 
-  /** A half message, or a message behind one. Only its position and size are known. */
+  /** A half message, or a message behind one. Only its position, size and checksum are known. */
   static final long HELD_MESSAGE = -2;
 
-  static final int ENCODED_BYTES = 32;
+  static final int ENCODED_BYTES = 40;
 
   static Reference decode(ByteBuffer source) {
     return new Reference(
@@ -24,6 +26,7 @@ record Reference(long position, int size, int queueId, int tagHash, int keyHash,
         source.getInt(),
         source.getInt(),
         source.getInt(),
+        source.getLong(),
         source.getLong());
   }
 
@@ -31,9 +34,10 @@ record Reference(long position, int size, int queueId, int tagHash, int keyHash,
     target
         .writeLong(position)
         .writeInt(size)
+        .writeInt(checksum)
         .writeInt(queueId)
         .writeInt(tagHash)
-        .writeInt(keyHash)
+        .writeLong(keyHash)
         .writeLong(offset);
   }
 
@@ -46,7 +50,13 @@ record Reference(long position, int size, int queueId, int tagHash, int keyHash,
     return offset == HELD_MESSAGE
         || (MessageRecord.getQueueId(records, index) == queueId
             && MessageRecord.getTagHash(records, index) == tagHash
-            && (int) MessageRecord.getKeyHash(records, index) == keyHash);
+            && matchesKeyHash(MessageRecord.getKeyHash(records, index)));
+  }
+
+  private boolean matchesKeyHash(long recordKeyHash) {
+    return EntryBatch.hasRoutingHash(checksum, keyHash)
+        ? recordKeyHash == keyHash
+        : (int) recordKeyHash == (int) keyHash;
   }
 
   @Override

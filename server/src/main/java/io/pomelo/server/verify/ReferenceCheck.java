@@ -56,12 +56,15 @@ final class ReferenceCheck {
   private void checkRecords(List<Reference> references) {
     long[] positions = references.stream().mapToLong(Reference::position).toArray();
     int[] sizes = references.stream().mapToInt(Reference::size).toArray();
+    int[] checksums = references.stream().mapToInt(Reference::checksum).toArray();
     ByteBuf records;
     try {
       records =
           replica.awaitRead(
               callback ->
-                  broker.getRecordReader().readRecords(positions, sizes, sizes.length, callback));
+                  broker
+                      .getRecordReader()
+                      .readRecords(positions, sizes, checksums, sizes.length, callback));
     } catch (IOException e) {
       locateFailure(references, e);
       return;

@@ -19,7 +19,7 @@ final class GroupHistory {
   private record Slot(int queueId, long offset) {}
 
   private record IndexEntry(
-      long position, int size, int tagHash, int keyHash, long visiblePosition) {}
+      long position, int size, int checksum, int tagHash, long keyHash, long visiblePosition) {}
 
   private final Kernel kernel;
   private final Map<Long, Map<String, Long>> digestsByPosition = new HashMap<>();
@@ -89,8 +89,9 @@ final class GroupHistory {
           new IndexEntry(
               entries.getPosition(index),
               entries.getSize(index),
+              entries.getChecksum(index),
               entries.getTagHash(index),
-              entries.getKeyHash(index),
+              entries.getStoredKeyHash(index),
               entries.getVisiblePosition(index));
       IndexEntry expectedEntry = entriesBySlot.computeIfAbsent(slot, _ -> entry);
       Slot expectedSlot = slotsByPosition.computeIfAbsent(entry.position(), _ -> slot);

@@ -2,13 +2,13 @@ package io.pomelo.storage.compaction;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.FileFormat;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
 import io.pomelo.storage.log.LogRangeException;
+import io.pomelo.storage.log.ReferenceChecksum;
 import io.pomelo.storage.repair.ScrubResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 /** Finds, reads and verifies records in one {@link CompactedFile}. Methods block. */
 public final class CompactedFileReader {
   /** Asks for the record at {@code position} to be copied to {@code targetOffset}. */
-  record RecordRequest(long position, int size, int targetOffset) {}
+  record RecordRequest(long position, int size, int checksum, int targetOffset) {}
 
   private interface ReadTask {
     void run(CompactedFileReader reader) throws IOException;
@@ -86,7 +86,8 @@ public final class CompactedFileReader {
     PositionMap page =
         CompactedFile.PAGE_FORMAT.readValue(handle, path, pageOffset, PositionMap::decode);
     int size = page.getSize(Math.max(0, page.findFloorIndex(position)));
-    RecordRequest request = new RecordRequest(position, size, target.writerIndex());
+    RecordRequest request =
+        new RecordRequest(position, size, ReferenceChecksum.NONE, target.writerIndex());
     copyFromPage(pageOffset, List.of(request), target.writeZero(size));
   }
 
@@ -139,7 +140,10 @@ public final class CompactedFileReader {
         CompactedFile.PAGE_FORMAT.readValue(handle, path, pageOffset, PositionMap::decode);
     List<RecordRequest> requests =
         IntStream.range(0, page.getCount())
-            .mapToObj(i -> new RecordRequest(page.getPosition(i), page.getSize(i), 0))
+            .mapToObj(
+                i ->
+                    new RecordRequest(
+                        page.getPosition(i), page.getSize(i), ReferenceChecksum.NONE, 0))
             .toList();
     copyFromPage(pageOffset, requests, Unpooled.buffer(pageSize));
   }
@@ -184,7 +188,8 @@ public final class CompactedFileReader {
     ByteBuf records = Unpooled.wrappedBuffer(bytes);
     for (RecordRequest request : requests) {
       int offset = findOffset(page, request);
-      if (!MessageRecord.isIntact(records, offset - startOffset, request.size())) {
+      if (!ReferenceChecksum.matchesRecord(
+          request.checksum(), records, offset - startOffset, request.size())) {
         throw new CorruptionException(
             path,
             recordsOffset + offset,

@@ -102,10 +102,10 @@ public final class CompactionPass {
     phase = Phase.COLLECTING;
   }
 
-  private void collectReference(long position, int size) {
+  private void collectReference(long position, int size, int checksum) {
     int index = PositionMap.findFloorIndex(rangeStarts, rangeStarts.length, position);
     if (index >= 0) {
-      copies.get(index).addReference(position, size);
+      copies.get(index).addReference(position, size, checksum);
     }
   }
 

@@ -50,7 +50,7 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   }
 
   @Override
-  public void visitReference(long position, int size) {
+  public void visitReference(long position, int size, int checksum) {
     if (position >= goal.endPosition()) {
       return;
     }

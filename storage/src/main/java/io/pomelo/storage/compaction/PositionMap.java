@@ -45,13 +45,15 @@ final class PositionMap implements Encodable {
     count++;
   }
 
-  /** Reads {@code recordCount} of the ranges, each of which is a record. */
-  void readRecords(RecordReader reader, int firstIndex, int recordCount, ReadCallback callback) {
+  /** Reads as many records from {@code firstIndex} as {@code checksums} has elements. */
+  void readRecords(RecordReader reader, int firstIndex, int[] checksums, ReadCallback callback) {
+    int recordCount = checksums.length;
     int[] sizes = new int[recordCount];
     Arrays.setAll(sizes, i -> getSize(firstIndex + i));
     reader.readRecords(
         Arrays.copyOfRange(positions, firstIndex, firstIndex + recordCount),
         sizes,
+        checksums,
         recordCount,
         callback);
   }

@@ -28,7 +28,7 @@ final class RangeCopy implements ReadCallback {
   private final Consumer<@Nullable IOException> onFinished;
   private final ReferenceSet references = new ReferenceSet();
   private final List<CompactedFile> files = new ArrayList<>();
-  private PositionMap batch = new PositionMap();
+  private ReferenceSet.Batch batch = new ReferenceSet.Batch(new PositionMap(), new int[0]);
   private @Nullable CompactedFileEncoder openFile;
 
   /**
@@ -49,9 +49,9 @@ final class RangeCopy implements ReadCallback {
   }
 
   /** Includes a record that is not below the range, unless it is above it. */
-  void addReference(long position, int size) {
+  void addReference(long position, int size, int checksum) {
     if (position < range.end()) {
-      references.addReference(position, size);
+      references.addReference(position, size, checksum);
     }
   }
 
@@ -66,7 +66,7 @@ final class RangeCopy implements ReadCallback {
       return;
     }
     batch = references.takeBatch(Math.min(BATCH_BYTES, fileBytes));
-    batch.readRecords(store.getRecordReader(), 0, batch.getCount(), this);
+    batch.records().readRecords(store.getRecordReader(), 0, batch.checksums(), this);
   }
 
   @Override
@@ -75,8 +75,9 @@ final class RangeCopy implements ReadCallback {
         openFile != null ? openFile : new CompactedFileEncoder(store.allocateFileId());
     long offset = file.getLength();
     ByteBuf content =
-        Unpooled.buffer(records.readableBytes() + Long.BYTES * batch.getCount() + Blocks.SIZE);
-    file.encodePages(batch, records, content);
+        Unpooled.buffer(
+            records.readableBytes() + Long.BYTES * batch.records().getCount() + Blocks.SIZE);
+    file.encodePages(batch.records(), records, content);
     records.release();
     openFile = file;
     if (file.getLength() >= fileBytes || !references.hasRemaining()) {

@@ -11,6 +11,7 @@ import io.pomelo.storage.log.CachedRange;
 import io.pomelo.storage.log.PartialRead;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
+import io.pomelo.storage.log.ReferenceChecksum;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -57,15 +58,16 @@ final class ReadThroughReader implements RecordReader {
   }
 
   @Override
-  public void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback) {
+  public void readRecords(
+      long[] positions, int[] sizes, int[] checksums, int count, ReadCallback callback) {
     if (!hasCompactedRecord(positions, count)) {
-      log.readRecords(positions, sizes, count, callback);
+      log.readRecords(positions, sizes, checksums, count, callback);
       return;
     }
     SplitRead read = new SplitRead(count);
     int totalBytes = 0;
     for (int i = 0; i < count; i++) {
-      if (!read.tryAddRecord(positions[i], sizes[i], totalBytes)) {
+      if (!read.tryAddRecord(positions[i], sizes[i], checksums[i], totalBytes)) {
         IOException failure = CompactedFileReader.newMissingRecordException(positions[i]);
         executors.replica().execute(() -> callback.onFailure(failure));
         return;
@@ -113,7 +115,7 @@ final class ReadThroughReader implements RecordReader {
     SplitRead read = new SplitRead(count);
     int maxSize = 0;
     for (int i = 0; i < count; i++) {
-      if (read.tryAddRecord(positions[i], sizes[i], 0)) {
+      if (read.tryAddRecord(positions[i], sizes[i], ReferenceChecksum.NONE, 0)) {
         maxSize = Math.max(maxSize, sizes[i]);
       }
     }
@@ -145,16 +147,16 @@ final class ReadThroughReader implements RecordReader {
     }
 
     /** Returns false if neither the log nor a file can hold the record. */
-    boolean tryAddRecord(long position, int size, int targetOffset) {
+    boolean tryAddRecord(long position, int size, int checksum, int targetOffset) {
       if (position >= store.getBoundary()) {
-        logRead.addRecord(position, size, targetOffset);
+        logRead.addRecord(position, size, checksum, targetOffset);
         return true;
       }
       CompactedFile file = store.findFile(position);
       if (file != null) {
         requestsByFile
             .computeIfAbsent(file, _ -> new ArrayList<>())
-            .add(new RecordRequest(position, size, targetOffset));
+            .add(new RecordRequest(position, size, checksum, targetOffset));
       }
       return file != null;
     }

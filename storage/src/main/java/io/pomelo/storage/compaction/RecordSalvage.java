@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
+import io.pomelo.storage.log.ReferenceChecksum;
 import io.pomelo.storage.repair.DataCopy;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** Reads as many records of a batch as possible, by halving each part whose read fails. */
@@ -34,10 +36,13 @@ final class RecordSalvage {
   }
 
   private void readPart(int firstIndex, int count, Runnable onFinished) {
+    // The requester has the references, and compares each record with them.
+    int[] checksums = new int[count];
+    Arrays.fill(checksums, ReferenceChecksum.NONE);
     records.readRecords(
         reader,
         firstIndex,
-        count,
+        checksums,
         new ReadCallback() {
           @Override
           public void onRead(ByteBuf part) {

@@ -18,7 +18,7 @@ public interface ReferenceScan {
   /** Receives references in any order. */
   @FunctionalInterface
   interface Visitor {
-    void visitReference(long position, int size);
+    void visitReference(long position, int size, int checksum);
   }
 
   /**

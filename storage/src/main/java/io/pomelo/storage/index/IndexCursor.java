@@ -1,6 +1,7 @@
 package io.pomelo.storage.index;
 
 import io.pomelo.protocol.metadata.QueueIds;
+import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.EntryCursor;
 import java.io.IOException;
 
@@ -47,6 +48,21 @@ public final class IndexCursor {
 
   public int getSize() {
     return stored.getSize();
+  }
+
+  /** See {@link EntryBatch#getChecksum(int)}. */
+  public int getChecksum() {
+    return stored.getChecksum();
+  }
+
+  /** See {@link EntryBatch#getStoredKeyHash(int)}. */
+  public long getStoredKeyHash() {
+    return stored.getStoredKeyHash();
+  }
+
+  /** See {@link EntryBatch#hasRoutingHash(int)}. */
+  public boolean hasRoutingHash() {
+    return stored.hasRoutingHash();
   }
 
   public long getAttribute() {

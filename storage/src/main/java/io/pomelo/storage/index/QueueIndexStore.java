@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * The indexes of all queues of a replica. Queues start at offset 0, and those of {@linkplain
@@ -46,9 +47,13 @@ public final class QueueIndexStore {
 
   /** Restores every index to its state at {@code checkpoint}. This call blocks. */
   public static QueueIndexStore open(
-      QueueStoreContext context, long memoryBudgetBytes, Checkpoint checkpoint) throws IOException {
+      QueueStoreContext context,
+      long memoryBudgetBytes,
+      Checkpoint checkpoint,
+      IntSupplier formatVersion)
+      throws IOException {
     return new QueueIndexStore(
-        QueueStore.open(context, QueueKind.INDEX, memoryBudgetBytes, checkpoint),
+        QueueStore.open(context, QueueKind.INDEX, memoryBudgetBytes, checkpoint, formatVersion),
         new QueueRows(checkpoint));
   }
 
@@ -109,9 +114,15 @@ public final class QueueIndexStore {
    * @param visiblePosition the position of the command being applied, which never decreases
    */
   public long append(
-      int queueId, long position, int size, int tagHash, int keyHash, long visiblePosition) {
+      int queueId,
+      long position,
+      int size,
+      int checksum,
+      int tagHash,
+      long keyHash,
+      long visiblePosition) {
     return queues.appendEntry(
-            QueueIds.getRow(queueId), position, size, tagHash, keyHash, visiblePosition)
+            QueueIds.getRow(queueId), position, size, checksum, tagHash, keyHash, visiblePosition)
         - getBaseOffset(queueId);
   }
 

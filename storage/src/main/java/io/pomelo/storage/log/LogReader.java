@@ -89,13 +89,15 @@ final class LogReader implements RecordReader {
   }
 
   @Override
-  public void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback) {
+  public void readRecords(
+      long[] positions, int[] sizes, int[] checksums, int count, ReadCallback callback) {
     ByteBuf content =
         allocator.directBuffer(Arrays.stream(sizes, 0, count).reduce(0, Math::addExact));
     RecordRead read = new RecordRead(files, count);
     for (int i = 0; i < count; i++) {
-      if (!cache.copyBytes(positions[i], sizes[i], content)) {
-        read.addRecord(positions[i], sizes[i], content.writerIndex());
+      if (!cache.copyBytes(positions[i], sizes[i], content)
+          || !ReferenceChecksum.retainIfMatching(checksums[i], content, sizes[i])) {
+        read.addRecord(positions[i], sizes[i], checksums[i], content.writerIndex());
         content.writerIndex(content.writerIndex() + sizes[i]);
       }
     }
@@ -130,7 +132,7 @@ final class LogReader implements RecordReader {
     RecordRead read = new RecordRead(files, count);
     for (int i = 0; i < count; i++) {
       if (isOnDisk(positions[i], positions[i] + sizes[i])) {
-        read.addRecord(positions[i], sizes[i], 0);
+        read.addRecord(positions[i], sizes[i], ReferenceChecksum.NONE, 0);
       }
     }
     // No segment is pinned, because the bytes are discarded.

@@ -7,18 +7,21 @@ import java.io.IOException;
 public final class PartialRead {
   private final long[] positions;
   private final int[] sizes;
+  private final int[] checksums;
   private final int[] targetOffsets;
   private int count;
 
   public PartialRead(int capacity) {
     positions = new long[capacity];
     sizes = new int[capacity];
+    checksums = new int[capacity];
     targetOffsets = new int[capacity];
   }
 
-  public void addRecord(long position, int size, int targetOffset) {
+  public void addRecord(long position, int size, int checksum, int targetOffset) {
     positions[count] = position;
     sizes[count] = size;
+    checksums[count] = checksum;
     targetOffsets[count++] = targetOffset;
   }
 
@@ -34,6 +37,7 @@ public final class PartialRead {
     reader.readRecords(
         positions,
         sizes,
+        checksums,
         count,
         new ReadCallback() {
           @Override

@@ -38,6 +38,7 @@ final class RecordRead {
   private final SegmentFiles files;
   private final long[] positions;
   private final int[] sizes;
+  private final int[] checksums;
   private final int[] targetOffsets;
   private int count;
   private long startPosition = Long.MAX_VALUE;
@@ -47,12 +48,14 @@ final class RecordRead {
     this.files = files;
     this.positions = new long[capacity];
     this.sizes = new int[capacity];
+    this.checksums = new int[capacity];
     this.targetOffsets = new int[capacity];
   }
 
-  void addRecord(long position, int size, int targetOffset) {
+  void addRecord(long position, int size, int checksum, int targetOffset) {
     positions[count] = position;
     sizes[count] = size;
+    checksums[count] = checksum;
     targetOffsets[count++] = targetOffset;
     startPosition = Math.min(startPosition, position);
     endPosition = Math.max(endPosition, position + size);
@@ -79,6 +82,13 @@ final class RecordRead {
             throw files.newCorruptionException(
                 positions[index],
                 "the record of " + sizes[index] + " bytes does not match its checksum");
+          }
+          if (!ReferenceChecksum.matchesHeader(checksums[index], run, offset)) {
+            throw files.newCorruptionException(
+                positions[index],
+                "the record of "
+                    + sizes[index]
+                    + " bytes does not match the checksum in its reference");
           }
           target.setBytes(targetOffsets[index], run, offset, sizes[index]);
         });

@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
  * any order.
  */
 public interface RecordReader {
-  /** Appends the record to {@code target} if it is in memory; otherwise returns false. */
+  /**
+   * Appends the record to {@code target} if it is in memory; otherwise returns false. As with
+   * {@link #findCachedRange}, the caller compares it with its reference.
+   */
   boolean copyCached(long position, int size, ByteBuf target);
 
   /**
@@ -21,11 +24,13 @@ public interface RecordReader {
   }
 
   /**
-   * Passes the records, concatenated in the order of the request, to {@code callback}. The checksum
-   * of each record that comes from disk is verified. The caller bounds the bytes that it has in
-   * flight.
+   * Passes the records, concatenated in the order of the request, to {@code callback}. Each record
+   * is compared with its {@link ReferenceChecksum} in {@code checksums}, and one that comes from
+   * disk also with its own checksum. A mismatch on disk fails the read, and starts a repair. The
+   * caller bounds the bytes that it has in flight.
    */
-  void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback);
+  void readRecords(
+      long[] positions, int[] sizes, int[] checksums, int count, ReadCallback callback);
 
   /**
    * Passes at least a record header's worth of bytes at {@code position} to {@code callback}. They

@@ -62,6 +62,9 @@ final class BlockDamage implements Damage {
         .writeInt(file.queueId())
         .writeLong(blocks.firstOffset())
         .writeInt(blocks.getEntryCount());
+    if (file.format() != EntryFormat.NARROW) {
+      target.writeByte(file.format().getCode());
+    }
   }
 
   @Override
@@ -71,7 +74,8 @@ final class BlockDamage implements Damage {
     boolean isUsable =
         copy.status() == Status.INTACT || (copy.status() == Status.DISCARDED && isExpirable);
     if (!isUsable
-        || copy.content().readableBytes() != blocks.getEntryCount() * EntryBatch.ENTRY_BYTES) {
+        || copy.content().readableBytes()
+            != blocks.getEntryCount() * file.format().getEntryBytes()) {
       callback.accept(false);
       return;
     }
@@ -91,14 +95,15 @@ final class BlockDamage implements Damage {
   private ByteBuffer encodeBlocks(BlockRange blocks, ByteBuf content) {
     LongBuffer words = content.nioBuffer().asLongBuffer();
     ByteBuffer target = ByteBuffer.allocate(blocks.getBlockCount() * Blocks.SIZE);
-    EntryBatch entries = new EntryBatch(EntryBlock.MAX_ENTRIES);
+    EntryBatch entries = new EntryBatch(file.format().getMaxBlockEntries());
     for (BlockRange rest = blocks; rest.getBlockCount() > 0; rest = rest.dropBlocks(1)) {
       entries.reset(rest.firstOffset());
       entries.addEntries(
           words,
-          (int) (rest.firstOffset() - blocks.firstOffset()) * EntryBatch.ENTRY_WORDS,
-          rest.takeBlocks(1).getEntryCount());
-      EntryBlock.encodeBlocks(file.queueId(), entries, target);
+          (int) (rest.firstOffset() - blocks.firstOffset()) * file.format().getWordCount(),
+          rest.takeBlocks(1).getEntryCount(),
+          file.format());
+      EntryBlock.encodeBlocks(file.queueId(), file.format(), entries, target);
     }
     return target.flip();
   }

@@ -4,7 +4,8 @@ package io.pomelo.storage.queue;
  * The blocks from {@code firstBlock} up to {@code endBlock} of a file, which hold the given queue
  * offsets.
  */
-record BlockRange(int firstBlock, int endBlock, long firstOffset, long endOffset) {
+record BlockRange(
+    int firstBlock, int endBlock, long firstOffset, long endOffset, EntryFormat format) {
   int getBlockCount() {
     return endBlock - firstBlock;
   }
@@ -16,7 +17,7 @@ record BlockRange(int firstBlock, int endBlock, long firstOffset, long endOffset
   /** Returns whether the entries can be divided among the blocks. */
   boolean isFeasible() {
     return getEntryCount() >= getBlockCount()
-        && EntryBlock.countBlocks(getEntryCount()) <= getBlockCount();
+        && format.countBlocks(getEntryCount()) <= getBlockCount();
   }
 
   /**
@@ -30,13 +31,14 @@ record BlockRange(int firstBlock, int endBlock, long firstOffset, long endOffset
         firstBlock + blockCount,
         firstOffset,
         Math.min(
-            firstOffset + (long) blockCount * EntryBlock.MAX_ENTRIES,
-            endOffset - (getBlockCount() - blockCount)));
+            firstOffset + (long) blockCount * format.getMaxBlockEntries(),
+            endOffset - (getBlockCount() - blockCount)),
+        format);
   }
 
   /** Returns what {@link #takeBlocks} leaves. */
   BlockRange dropBlocks(int maxBlockCount) {
     BlockRange taken = takeBlocks(maxBlockCount);
-    return new BlockRange(taken.endBlock, endBlock, taken.endOffset, endOffset);
+    return new BlockRange(taken.endBlock, endBlock, taken.endOffset, endOffset, format);
   }
 }

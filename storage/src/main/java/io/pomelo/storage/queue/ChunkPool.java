@@ -11,10 +11,12 @@ import org.agrona.collections.IntArrayList;
 final class ChunkPool {
   static final int CHUNK_ENTRIES = 8;
   static final int CHUNK_BYTES = CHUNK_ENTRIES * EntryBatch.ENTRY_BYTES;
-  private static final int MIN_SLAB_BYTES = 256 << 10;
+  private static final int MIN_SLAB_ENTRIES = 1 << 13;
 
-  /** A huge page, because appends to many queues otherwise miss the TLB each time. */
-  private static final int MAX_SLAB_BYTES = 2 << 20;
+  /** Five whole huge pages, because appends to many queues otherwise miss the TLB each time. */
+  private static final int MAX_SLAB_ENTRIES = 1 << 18;
+
+  private static final long MIN_HUGE_PAGE_BUDGET_BYTES = 128 << 20;
 
   /** The base-2 logarithm of a slab's entry count. */
   private final int slabShift;
@@ -24,8 +26,9 @@ final class ChunkPool {
   private int createdChunkCount;
 
   ChunkPool(long memoryBudgetBytes) {
-    int slabBytes = memoryBudgetBytes >= 64L * MAX_SLAB_BYTES ? MAX_SLAB_BYTES : MIN_SLAB_BYTES;
-    slabShift = Integer.numberOfTrailingZeros(slabBytes / EntryBatch.ENTRY_BYTES);
+    slabShift =
+        Integer.numberOfTrailingZeros(
+            memoryBudgetBytes >= MIN_HUGE_PAGE_BUDGET_BYTES ? MAX_SLAB_ENTRIES : MIN_SLAB_ENTRIES);
   }
 
   int allocateChunk() {
@@ -67,7 +70,8 @@ final class ChunkPool {
 
   /** Adds {@code count} entries of one chunk to {@code target}. */
   void loadEntries(int address, int count, EntryBatch target) {
-    target.addEntries(slabs.get(address >>> slabShift), getWordIndex(address), count);
+    target.addEntries(
+        slabs.get(address >>> slabShift), getWordIndex(address), count, EntryFormat.WIDE);
   }
 
   private int getWordIndex(int address) {

@@ -1,6 +1,8 @@
 package io.pomelo.storage.queue;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.storage.log.ReferenceChecksum;
 import java.nio.LongBuffer;
 
 /**
@@ -8,13 +10,15 @@ import java.nio.LongBuffer;
  * 64-bit attribute whose meaning belongs to the user of the queue.
  */
 public class EntryBatch {
-  public static final int ENTRY_BYTES = 32;
+  public static final int ENTRY_BYTES = 40;
 
-  // The words of an entry: (cross-reference, size), position, (tag hash, key hash), attribute.
+  // The words of an entry: (cross-reference, size), position, (tag hash, low key hash), attribute,
+  // (routing hash, checksum). The last is 0 in an entry from before format version 4.
   static final int ENTRY_WORDS = ENTRY_BYTES / Long.BYTES;
   private static final int POSITION_WORD = 1;
   private static final int HASHES_WORD = 2;
   private static final int ATTRIBUTE_WORD = 3;
+  private static final int EXTENSION_WORD = 4;
 
   private final long[] words;
   private long firstOffset;
@@ -58,8 +62,35 @@ public class EntryBatch {
     return (int) (words[index * ENTRY_WORDS + HASHES_WORD] >> Integer.SIZE);
   }
 
-  public final int getKeyHash(int index) {
+  /** Returns the record's {@link ReferenceChecksum}. */
+  public final int getChecksum(int index) {
+    return (int) words[index * ENTRY_WORDS + EXTENSION_WORD];
+  }
+
+  /** Returns the low 32 bits of the key hash, which every entry has. */
+  public final int getLowKeyHash(int index) {
     return (int) words[index * ENTRY_WORDS + HASHES_WORD];
+  }
+
+  /** Returns the key hash. Its high half is 0 unless the entry {@link #hasRoutingHash(int)}. */
+  public final long getStoredKeyHash(int index) {
+    int routingHash = (int) (words[index * ENTRY_WORDS + EXTENSION_WORD] >> Integer.SIZE);
+    return packInts(routingHash, getLowKeyHash(index));
+  }
+
+  /** Returns false if only the record's header has the routing hash. */
+  public final boolean hasRoutingHash(int index) {
+    return hasRoutingHash(getChecksum(index), getStoredKeyHash(index));
+  }
+
+  /** As {@link #hasRoutingHash(int)}, for the fields of an entry. */
+  public static boolean hasRoutingHash(int checksum, long storedKeyHash) {
+    return checksum != ReferenceChecksum.NONE || KeyHash.getRoutingHash(storedKeyHash) != 0;
+  }
+
+  /** Returns the routing hash of an entry that {@link #hasRoutingHash(int)}. */
+  public final long getRoutingHash(int index) {
+    return KeyHash.getRoutingHash(getStoredKeyHash(index));
   }
 
   public final long getAttribute(int index) {
@@ -77,12 +108,14 @@ public class EntryBatch {
     count = 0;
   }
 
-  public final void addEntry(long position, int size, int tagHash, int keyHash, long attribute) {
+  public final void addEntry(
+      long position, int size, int checksum, int tagHash, long keyHash, long attribute) {
     int base = count * ENTRY_WORDS;
     words[base] = packInts(0, size);
     words[base + POSITION_WORD] = position;
-    words[base + HASHES_WORD] = packInts(tagHash, keyHash);
+    words[base + HASHES_WORD] = packInts(tagHash, (int) keyHash);
     words[base + ATTRIBUTE_WORD] = attribute;
+    words[base + EXTENSION_WORD] = packInts((int) KeyHash.getRoutingHash(keyHash), checksum);
     count++;
   }
 
@@ -93,6 +126,12 @@ public class EntryBatch {
   public final void addEntry(EntryBatch source, int index) {
     System.arraycopy(source.words, index * ENTRY_WORDS, words, count * ENTRY_WORDS, ENTRY_WORDS);
     count++;
+  }
+
+  /** Adds the entry at {@code index} of {@code source}, with another {@code attribute}. */
+  public final void addEntry(EntryBatch source, int index, long attribute) {
+    addEntry(source, index);
+    words[(count - 1) * ENTRY_WORDS + ATTRIBUTE_WORD] = attribute;
   }
 
   /**
@@ -108,25 +147,44 @@ public class EntryBatch {
   }
 
   /** Adds the {@code entryCount} entries that start at {@code wordIndex} of {@code source}. */
-  final void addEntries(LongBuffer source, int wordIndex, int entryCount) {
-    source.get(wordIndex, words, count * ENTRY_WORDS, entryCount * ENTRY_WORDS);
+  final void addEntries(LongBuffer source, int wordIndex, int entryCount, EntryFormat format) {
+    int wordCount = format.getWordCount();
+    if (wordCount == ENTRY_WORDS) {
+      source.get(wordIndex, words, count * ENTRY_WORDS, entryCount * ENTRY_WORDS);
+    } else {
+      for (int i = 0; i < entryCount; i++) {
+        int base = (count + i) * ENTRY_WORDS;
+        source.get(wordIndex + i * wordCount, words, base, wordCount);
+        words[base + EXTENSION_WORD] = 0;
+      }
+    }
     count += entryCount;
   }
 
-  final void copyEntries(int index, int entryCount, LongBuffer target, int wordIndex) {
-    target.put(wordIndex, words, index * ENTRY_WORDS, entryCount * ENTRY_WORDS);
+  final void copyEntries(
+      int index, int entryCount, LongBuffer target, int wordIndex, EntryFormat format) {
+    int wordCount = format.getWordCount();
+    if (wordCount == ENTRY_WORDS) {
+      target.put(wordIndex, words, index * ENTRY_WORDS, entryCount * ENTRY_WORDS);
+    } else {
+      for (int i = 0; i < entryCount; i++) {
+        target.put(wordIndex + i * wordCount, words, (index + i) * ENTRY_WORDS, wordCount);
+      }
+    }
   }
 
-  /** Unlike {@link #copyEntries}, this compiles to four stores, without a call. */
+  /** Unlike {@link #copyEntries}, this compiles to five stores, without a call. */
   final void copyEntry(int index, LongBuffer target, int wordIndex) {
     for (int word = 0; word < ENTRY_WORDS; word++) {
       target.put(wordIndex + word, words[index * ENTRY_WORDS + word]);
     }
   }
 
-  final void writeEntries(ByteBuf target) {
-    for (int i = 0; i < count * ENTRY_WORDS; i++) {
-      target.writeLong(words[i]);
+  final void writeEntries(ByteBuf target, EntryFormat format) {
+    for (int i = 0; i < count; i++) {
+      for (int word = 0; word < format.getWordCount(); word++) {
+        target.writeLong(words[i * ENTRY_WORDS + word]);
+      }
     }
   }
 

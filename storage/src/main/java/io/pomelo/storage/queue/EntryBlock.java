@@ -6,15 +6,14 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One block of a queue file: a header and up to 127 entries. The last block of a write is padded
- * and never rewritten, so a torn write cannot damage durable entries.
+ * One block of a queue file: a header and entries of one {@link EntryFormat}. The last block of a
+ * write is padded and never rewritten, so a torn write cannot damage durable entries.
  */
 final class EntryBlock {
-  private static final int HEADER_BYTES = 32;
+  static final int HEADER_BYTES = 32;
   private static final int HEADER_WORDS = HEADER_BYTES / Long.BYTES;
-  static final int MAX_ENTRIES = (Blocks.SIZE - HEADER_BYTES) / EntryBatch.ENTRY_BYTES;
+
   private static final byte[] ZEROS = new byte[Blocks.SIZE];
-  private static final short FORMAT_VERSION = 1;
 
   private static final int CHECKSUM_INDEX = 0;
   private static final int VERSION_INDEX = 4;
@@ -29,15 +28,11 @@ final class EntryBlock {
     bytes = blocks.slice(blockIndex * Blocks.SIZE, Blocks.SIZE);
   }
 
-  static int countBlocks(int entryCount) {
-    return Math.ceilDiv(entryCount, MAX_ENTRIES);
-  }
-
   /** Writes the blocks at the position of {@code target}, which is aligned, and advances it. */
-  static void encodeBlocks(int queueId, EntryBatch entries, ByteBuffer target) {
-    for (int i = 0; i < countBlocks(entries.getCount()); i++) {
+  static void encodeBlocks(int queueId, EntryFormat format, EntryBatch entries, ByteBuffer target) {
+    for (int i = 0; i < format.countBlocks(entries.getCount()); i++) {
       new EntryBlock(target, target.position() / Blocks.SIZE)
-          .encode(queueId, entries, i * MAX_ENTRIES);
+          .encode(queueId, format, entries, i * format.getMaxBlockEntries());
       target.position(target.position() + Blocks.SIZE);
     }
   }
@@ -50,6 +45,11 @@ final class EntryBlock {
     return getFirstOffset() + bytes.getShort(COUNT_INDEX);
   }
 
+  /** Returns the format that the header names, or null if it names none. */
+  @Nullable EntryFormat findFormat() {
+    return EntryFormat.findByCode(bytes.getShort(VERSION_INDEX));
+  }
+
   boolean hasValidChecksum() {
     return bytes.getInt(CHECKSUM_INDEX) == computeChecksum();
   }
@@ -59,14 +59,17 @@ final class EntryBlock {
     if (!hasValidChecksum()) {
       return "the block's checksum does not match";
     }
-    if (bytes.getShort(VERSION_INDEX) != FORMAT_VERSION) {
-      return "block version is " + bytes.getShort(VERSION_INDEX) + ", expected " + FORMAT_VERSION;
+    if (findFormat() != file.format()) {
+      return "block version is "
+          + bytes.getShort(VERSION_INDEX)
+          + ", expected "
+          + file.format().getCode();
     }
     int queueId = bytes.getInt(QUEUE_ID_INDEX);
     int count = bytes.getShort(COUNT_INDEX);
     if (queueId != file.queueId()
         || count < 1
-        || count > MAX_ENTRIES
+        || count > file.format().getMaxBlockEntries()
         || getFirstOffset() < file.firstOffset()
         || getFirstOffset() > file.endOffset() - count) {
       return "a block of queue %d with %d entries from offset %d does not belong to this file"
@@ -76,21 +79,21 @@ final class EntryBlock {
   }
 
   /** Extends {@code target}, which ends within this block, to at most {@code endOffset}. */
-  void copyEntries(EntryBatch target, long endOffset) {
+  void copyEntries(EntryFormat format, EntryBatch target, long endOffset) {
     int skippedCount = (int) (target.getEndOffset() - getFirstOffset());
     int count = (int) (Math.min(endOffset, getEndOffset()) - target.getEndOffset());
     target.addEntries(
-        bytes.asLongBuffer(), HEADER_WORDS + skippedCount * EntryBatch.ENTRY_WORDS, count);
+        bytes.asLongBuffer(), HEADER_WORDS + skippedCount * format.getWordCount(), count, format);
   }
 
-  private void encode(int queueId, EntryBatch entries, int firstIndex) {
-    int count = Math.min(MAX_ENTRIES, entries.getCount() - firstIndex);
+  private void encode(int queueId, EntryFormat format, EntryBatch entries, int firstIndex) {
+    int count = Math.min(format.getMaxBlockEntries(), entries.getCount() - firstIndex);
     bytes.put(0, ZEROS);
-    bytes.putShort(VERSION_INDEX, FORMAT_VERSION);
+    bytes.putShort(VERSION_INDEX, (short) format.getCode());
     bytes.putShort(COUNT_INDEX, (short) count);
     bytes.putLong(FIRST_OFFSET_INDEX, entries.getFirstOffset() + firstIndex);
     bytes.putInt(QUEUE_ID_INDEX, queueId);
-    entries.copyEntries(firstIndex, count, bytes.asLongBuffer(), HEADER_WORDS);
+    entries.copyEntries(firstIndex, count, bytes.asLongBuffer(), HEADER_WORDS, format);
     bytes.putInt(CHECKSUM_INDEX, computeChecksum());
   }
 

@@ -77,6 +77,21 @@ public final class EntryCursor {
     return batch.getSize(index);
   }
 
+  /** See {@link EntryBatch#getChecksum(int)}. */
+  public int getChecksum() {
+    return batch.getChecksum(index);
+  }
+
+  /** See {@link EntryBatch#getStoredKeyHash(int)}. */
+  public long getStoredKeyHash() {
+    return batch.getStoredKeyHash(index);
+  }
+
+  /** See {@link EntryBatch#hasRoutingHash(int)}. */
+  public boolean hasRoutingHash() {
+    return batch.hasRoutingHash(index);
+  }
+
   public long getAttribute() {
     return batch.getAttribute(index);
   }

@@ -10,10 +10,15 @@ import java.util.List;
 record FileAppend(QueueFile file, int firstBlockIndex, EntryBatch entries) {
   /** Plans to extend the last of a queue's {@code files} if possible, and else to create one. */
   static FileAppend planAppend(
-      int queueId, List<QueueFile> files, EntryBatch entries, int maxFileBlocks) {
+      int queueId,
+      List<QueueFile> files,
+      EntryBatch entries,
+      EntryFormat format,
+      int maxFileBlocks) {
     QueueFile base =
         files.isEmpty()
                 || files.getLast().isSealed()
+                || files.getLast().format() != format
                 || files.getLast().blockCount() >= maxFileBlocks
             ? new QueueFile(
                 queueId,
@@ -22,17 +27,19 @@ record FileAppend(QueueFile file, int firstBlockIndex, EntryBatch entries) {
                 0,
                 entries.getAttribute(0),
                 0,
-                false)
+                false,
+                format)
             : files.getLast();
     QueueFile extended =
         new QueueFile(
             queueId,
             base.firstOffset(),
             entries.getEndOffset(),
-            base.blockCount() + EntryBlock.countBlocks(entries.getCount()),
+            base.blockCount() + format.countBlocks(entries.getCount()),
             base.firstAttribute(),
             entries.getAttribute(entries.getCount() - 1),
-            false);
+            false,
+            format);
     return new FileAppend(extended, base.blockCount(), entries);
   }
 

@@ -38,11 +38,18 @@ final class PendingAppends {
 
   /** Adds the entry that was last appended to the journal. */
   void addEntry(
-      int queueId, long offset, long position, int size, int tagHash, int keyHash, long attribute) {
+      int queueId,
+      long offset,
+      long position,
+      int size,
+      int checksum,
+      int tagHash,
+      long keyHash,
+      long attribute) {
     int index = entries.getCount();
     queueIds[index] = queueId;
     offsets[index] = offset;
-    entries.addEntry(position, size, tagHash, keyHash, attribute);
+    entries.addEntry(position, size, checksum, tagHash, keyHash, attribute);
     entries.setCrossReference(index, (int) (entries.getFirstOffset() + index));
     if (entries.isFull()) {
       storeEntries();

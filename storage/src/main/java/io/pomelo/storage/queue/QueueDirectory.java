@@ -202,11 +202,12 @@ final class QueueDirectory {
   }
 
   private ByteBuffer encodeBlocks(FileAppend append) {
-    int length = EntryBlock.countBlocks(append.entries().getCount()) * Blocks.SIZE;
+    EntryFormat format = append.file().format();
+    int length = format.countBlocks(append.entries().getCount()) * Blocks.SIZE;
     if (writeBuffer.capacity() < length) {
       writeBuffer = ByteBuffer.allocate(length);
     }
-    EntryBlock.encodeBlocks(append.file().queueId(), append.entries(), writeBuffer.clear());
+    EntryBlock.encodeBlocks(append.file().queueId(), format, append.entries(), writeBuffer.clear());
     return writeBuffer.flip();
   }
 }

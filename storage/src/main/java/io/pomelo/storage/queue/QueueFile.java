@@ -19,20 +19,32 @@ record QueueFile(
     int blockCount,
     long firstAttribute,
     long lastAttribute,
-    boolean isSealed)
+    boolean isSealed,
+    EntryFormat format)
     implements Encodable {
+  private static final int SEALED_FLAG = 1;
+  private static final int WIDE_FLAG = 2;
+
   static final int JOURNAL_QUEUE_ID = -1;
   static final String JOURNAL_SUFFIX = ".journal";
 
   static QueueFile decode(ByteBuf source) {
+    int queueId = source.readInt();
+    long firstOffset = Wire.readVarLong(source);
+    long endOffset = Wire.readVarLong(source);
+    int blockCount = Wire.readVarInt(source);
+    long firstAttribute = Wire.readVarLong(source);
+    long lastAttribute = Wire.readVarLong(source);
+    int flags = source.readByte();
     return new QueueFile(
-        source.readInt(),
-        Wire.readVarLong(source),
-        Wire.readVarLong(source),
-        Wire.readVarInt(source),
-        Wire.readVarLong(source),
-        Wire.readVarLong(source),
-        source.readBoolean());
+        queueId,
+        firstOffset,
+        endOffset,
+        blockCount,
+        firstAttribute,
+        lastAttribute,
+        (flags & SEALED_FLAG) != 0,
+        (flags & WIDE_FLAG) != 0 ? EntryFormat.WIDE : EntryFormat.NARROW);
   }
 
   @Override
@@ -43,16 +55,16 @@ record QueueFile(
     Wire.writeVarInt(target, blockCount);
     Wire.writeVarLong(target, firstAttribute);
     Wire.writeVarLong(target, lastAttribute);
-    target.writeBoolean(isSealed);
+    target.writeByte((isSealed ? SEALED_FLAG : 0) | (format == EntryFormat.WIDE ? WIDE_FLAG : 0));
   }
 
   /** Returns what the result of {@link #getName} tells about a file. Its end is unknown. */
-  static QueueFile parseName(String name) {
+  static QueueFile parseName(String name, EntryFormat format) {
     int separatorIndex = name.indexOf('-');
     int queueId =
         separatorIndex < 0 ? JOURNAL_QUEUE_ID : Integer.parseInt(name.substring(0, separatorIndex));
     long firstOffset = Long.parseLong(name.substring(separatorIndex + 1, name.indexOf('.')));
-    return new QueueFile(queueId, firstOffset, Long.MAX_VALUE, 0, 0, 0, false);
+    return new QueueFile(queueId, firstOffset, Long.MAX_VALUE, 0, 0, 0, false, format);
   }
 
   boolean isJournal() {
@@ -60,7 +72,7 @@ record QueueFile(
   }
 
   BlockRange getBlocks() {
-    return new BlockRange(0, blockCount, firstOffset, endOffset);
+    return new BlockRange(0, blockCount, firstOffset, endOffset, format);
   }
 
   String getName() {
@@ -73,6 +85,6 @@ record QueueFile(
 
   QueueFile toSealed() {
     return new QueueFile(
-        queueId, firstOffset, endOffset, blockCount, firstAttribute, lastAttribute, true);
+        queueId, firstOffset, endOffset, blockCount, firstAttribute, lastAttribute, true, format);
   }
 }

@@ -30,7 +30,7 @@ final class QueueFileReader {
     while (target.getCount() < count) {
       int blockCount =
           Math.min(
-              EntryBlock.countBlocks(count - target.getCount()), file.blockCount() - blockIndex);
+              file.format().countBlocks(count - target.getCount()), file.blockCount() - blockIndex);
       if (blockCount == 0) {
         throw newMissingEntryException(blockIndex, target.getEndOffset());
       }
@@ -38,7 +38,7 @@ final class QueueFileReader {
         if (block.getFirstOffset() != target.getEndOffset()) {
           throw newMissingEntryException(blockIndex, target.getEndOffset());
         }
-        block.copyEntries(target, endOffset);
+        block.copyEntries(file.format(), target, endOffset);
         blockIndex++;
       }
     }
@@ -80,7 +80,7 @@ final class QueueFileReader {
         lowIndex = blockIndex + 1;
         lowOffset = block.getEndOffset();
       } else {
-        block.copyEntries(target, endOffset);
+        block.copyEntries(file.format(), target, endOffset);
         return blockIndex;
       }
     }

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds all damaged ranges of one file. */
@@ -38,10 +39,17 @@ public final class QueueFileVerifier {
   /** Verifies the blocks of a queue file or journal whose catalog is unknown. Blocks. */
   public static void verifyChecksums(FileSystem fileSystem, Path path) throws IOException {
     ByteBuffer block = ByteBuffer.allocate(Blocks.SIZE);
-    QueueFileVerifier verifier =
-        new QueueFileVerifier(path, QueueFile.parseName(String.valueOf(path.getFileName())));
     try (FileHandle handle = fileSystem.open(path, OpenMode.READ)) {
       long size = handle.getSize();
+      if (size > 0) {
+        handle.readFully(block, 0);
+      }
+      // If the first block names no format, its verification fails with either.
+      EntryFormat format =
+          Objects.requireNonNullElse(new EntryBlock(block, 0).findFormat(), EntryFormat.WIDE);
+      QueueFileVerifier verifier =
+          new QueueFileVerifier(
+              path, QueueFile.parseName(String.valueOf(path.getFileName()), format));
       for (long offset = 0; offset < size; offset += Blocks.SIZE) {
         handle.readFully(block.clear(), offset);
         verifier.verifyBlock((int) (offset / Blocks.SIZE), new EntryBlock(block, 0));
@@ -116,7 +124,8 @@ public final class QueueFileVerifier {
    * endOffset}.
    */
   private boolean tryEndRange(int endBlock, long endOffset) {
-    BlockRange blocks = new BlockRange(intactBlockCount, endBlock, intactEndOffset, endOffset);
+    BlockRange blocks =
+        new BlockRange(intactBlockCount, endBlock, intactEndOffset, endOffset, file.format());
     if (blocks.isFeasible() && failure != null && blocks.getBlockCount() > 0) {
       ranges.add(new DamagedRange(blocks, failure));
       failure = null;

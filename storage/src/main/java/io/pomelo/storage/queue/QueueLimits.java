@@ -26,10 +26,9 @@ public record QueueLimits(long memoryBudgetBytes) {
     return memoryBudgetBytes / 8;
   }
 
-  /** Returns the most entries in one write: a power of two, of at most 256 KiB. */
+  /** Returns the most entries in one write: a power of two, of at most 8,192. */
   int getMaxWriteEntries() {
-    return (int) Long.highestOneBit(Math.min(memoryBudgetBytes / 32, 256 << 10))
-        / EntryBatch.ENTRY_BYTES;
+    return (int) Long.highestOneBit(Math.min(memoryBudgetBytes / 1024, 8192));
   }
 
   /** Returns the block count at which a file takes no further write. */

@@ -4,6 +4,7 @@ import static io.pomelo.storage.queue.QueueFile.JOURNAL_QUEUE_ID;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.Wire;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.checkpoint.CheckpointStore;
 import io.pomelo.storage.queue.QueueFileVerifier.DamagedRange;
@@ -25,8 +26,9 @@ import java.util.function.Consumer;
  * Finds and repairs damage in the files of one store. Replicas divide a queue into different files
  * and blocks, but agree on the entry at each offset of a queue and of the journal.
  *
- * <p>A request is a queue id, an offset and a count. A copy is those entries, with zeros for the
- * ones that the replica has discarded.
+ * <p>A request is a queue id, an offset, a count, and the code of an {@link EntryFormat} unless
+ * that is the narrow one. A copy is those entries, with zeros for the ones that the replica has
+ * discarded.
  */
 final class QueueRepair implements RepairableStore {
 
@@ -237,7 +239,9 @@ final class QueueRepair implements RepairableStore {
   public void readCopy(ByteBuf request, long appliedPosition, Consumer<DataCopy> callback) {
     int queueId = request.readInt();
     long offset = request.readLong();
-    int count = Objects.checkIndex(request.readInt(), COPY_BYTES / EntryBatch.ENTRY_BYTES);
+    int count = request.readInt();
+    EntryFormat format = readFormat(request);
+    Objects.checkIndex(count, COPY_BYTES / format.getEntryBytes());
     if (queueId == JOURNAL_QUEUE_ID) {
       cache.flushJournal();
     }
@@ -258,13 +262,22 @@ final class QueueRepair implements RepairableStore {
             .filter(file -> file.endOffset() > firstOffset && file.firstOffset() < tailOffset)
             .toList();
     directory.submitTask(
-        () -> assembleCopy(offset, firstOffset, files, tailOffset, tail),
+        () -> assembleCopy(offset, firstOffset, files, tailOffset, tail, format),
         copy -> {
           if (copy.status() == Status.DAMAGED) {
             files.forEach(this::inspectFile);
           }
           callback.accept(copy);
         });
+  }
+
+  private static EntryFormat readFormat(ByteBuf request) {
+    int code = request.isReadable() ? request.readByte() : EntryFormat.NARROW.getCode();
+    EntryFormat format = EntryFormat.findByCode(code);
+    if (format == null) {
+      throw Wire.newMalformedException("entry format " + code + " is unknown");
+    }
+    return format;
   }
 
   private long getReadableEndOffset(int queueId) {
@@ -278,9 +291,14 @@ final class QueueRepair implements RepairableStore {
    * {@code tail}. Blocks.
    */
   private DataCopy assembleCopy(
-      long offset, long firstOffset, List<QueueFile> files, long tailOffset, EntryBatch tail) {
+      long offset,
+      long firstOffset,
+      List<QueueFile> files,
+      long tailOffset,
+      EntryBatch tail,
+      EntryFormat format) {
     ByteBuf content =
-        Unpooled.buffer().writeZero((int) (firstOffset - offset) * EntryBatch.ENTRY_BYTES);
+        Unpooled.buffer().writeZero((int) (firstOffset - offset) * format.getEntryBytes());
     for (QueueFile file : files) {
       long fileOffset = Math.max(firstOffset, file.firstOffset());
       EntryBatch entries =
@@ -290,9 +308,9 @@ final class QueueRepair implements RepairableStore {
       } catch (IOException e) {
         return new DataCopy(Status.DAMAGED);
       }
-      entries.writeEntries(content);
+      entries.writeEntries(content, format);
     }
-    tail.writeEntries(content);
+    tail.writeEntries(content, format);
     return new DataCopy(firstOffset > offset ? Status.DISCARDED : Status.INTACT, content);
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * Append-only queues with dense ids, which exist implicitly. Their content is derived from the log:
@@ -30,13 +31,22 @@ public final class QueueStore {
   private boolean isClosed;
 
   private QueueStore(
-      QueueStoreContext context, QueueKind kind, QueueLimits limits, QueueCatalog catalog)
+      QueueStoreContext context,
+      QueueKind kind,
+      QueueLimits limits,
+      QueueCatalog catalog,
+      IntSupplier formatVersion)
       throws IOException {
     name = kind.getStoreName();
     executors = context.executors();
     directory = new QueueDirectory(context, name);
     this.catalog = catalog;
-    cache = new WriteBackCache(directory, catalog, limits);
+    cache =
+        new WriteBackCache(
+            directory,
+            catalog,
+            limits,
+            () -> EntryFormat.ofFormatVersion(formatVersion.getAsInt()));
     deleter = new RetiredFileDeleter(directory, catalog.takeRetiredFiles());
     repair = new QueueRepair(kind, directory, catalog, cache, deleter);
   }
@@ -44,13 +54,20 @@ public final class QueueStore {
   /**
    * Restores the store from {@code checkpoint} and the journal, without opening any queue's files.
    * A damaged journal leaves it unusable: see {@link RepairableStore#isRecovered}.
+   *
+   * @param formatVersion supplies the version of the group at the applied position
    */
   public static QueueStore open(
-      QueueStoreContext context, QueueKind kind, long memoryBudgetBytes, Checkpoint checkpoint)
+      QueueStoreContext context,
+      QueueKind kind,
+      long memoryBudgetBytes,
+      Checkpoint checkpoint,
+      IntSupplier formatVersion)
       throws IOException {
     ByteBuf section = checkpoint.getSection(kind.getStoreName());
     QueueCatalog catalog = section == null ? new QueueCatalog() : QueueCatalog.decode(section);
-    QueueStore store = new QueueStore(context, kind, new QueueLimits(memoryBudgetBytes), catalog);
+    QueueStore store =
+        new QueueStore(context, kind, new QueueLimits(memoryBudgetBytes), catalog, formatVersion);
     store.repair.recoverTails();
     List<QueueFile> retainedFiles = catalog.listLiveFiles();
     retainedFiles.addAll(store.deleter.getProtectedFiles());
@@ -156,10 +173,19 @@ public final class QueueStore {
     return catalog.getEndOffset(queueId);
   }
 
-  /** Appends an entry and returns its offset. */
+  /**
+   * Appends an entry and returns its offset. Below format version 4, it drops {@code checksum} and
+   * the high half of {@code keyHash}.
+   */
   public long appendEntry(
-      int queueId, long position, int size, int tagHash, int keyHash, long attribute) {
-    return cache.appendEntry(queueId, position, size, tagHash, keyHash, attribute);
+      int queueId,
+      long position,
+      int size,
+      int checksum,
+      int tagHash,
+      long keyHash,
+      long attribute) {
+    return cache.appendEntry(queueId, position, size, checksum, tagHash, keyHash, attribute);
   }
 
   /**

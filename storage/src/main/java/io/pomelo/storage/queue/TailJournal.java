@@ -5,6 +5,7 @@ import static io.pomelo.storage.queue.QueueFile.JOURNAL_QUEUE_ID;
 import io.pomelo.storage.CorruptionException;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ final class TailJournal {
   private final QueueDirectory directory;
   private final QueueCatalog catalog;
   private final QueueLimits limits;
+  private final Supplier<EntryFormat> format;
   private EntryBatch buffer;
 
   /** A written buffer. Reusing it saves a tenth of the node's heap allocation. */
@@ -23,7 +25,12 @@ final class TailJournal {
 
   private long durableOffset;
 
-  TailJournal(QueueDirectory directory, QueueCatalog catalog, QueueLimits limits) {
+  TailJournal(
+      QueueDirectory directory,
+      QueueCatalog catalog,
+      QueueLimits limits,
+      Supplier<EntryFormat> format) {
+    this.format = format;
     this.directory = directory;
     this.catalog = catalog;
     this.limits = limits;
@@ -40,8 +47,15 @@ final class TailJournal {
     return getEndOffset() - durableOffset < limits.getMaxJournalBacklogEntries();
   }
 
-  void appendEntry(int queueId, long position, int size, int tagHash, int keyHash, long attribute) {
-    buffer.addEntry(position, size, tagHash, keyHash, attribute);
+  void appendEntry(
+      int queueId,
+      long position,
+      int size,
+      int checksum,
+      int tagHash,
+      long keyHash,
+      long attribute) {
+    buffer.addEntry(position, size, checksum, tagHash, keyHash, attribute);
     buffer.setCrossReference(buffer.getCount() - 1, queueId);
     if (buffer.isFull()) {
       flushBuffer();
@@ -62,6 +76,7 @@ final class TailJournal {
             JOURNAL_QUEUE_ID,
             catalog.getFiles(JOURNAL_QUEUE_ID),
             buffer,
+            format.get(),
             limits.getMaxFileBlocks());
     catalog.putLastFile(append.file());
     directory.submitAppends(
@@ -89,7 +104,8 @@ final class TailJournal {
   long finishFile(long firstOffset) {
     long endOffset = catalog.getFile(JOURNAL_QUEUE_ID, firstOffset).endOffset();
     if (endOffset == catalog.getUnwrittenOffset(JOURNAL_QUEUE_ID)) {
-      catalog.putLastFile(new QueueFile(JOURNAL_QUEUE_ID, endOffset, endOffset, 0, 0, 0, false));
+      catalog.putLastFile(
+          new QueueFile(JOURNAL_QUEUE_ID, endOffset, endOffset, 0, 0, 0, false, format.get()));
     }
     return endOffset;
   }

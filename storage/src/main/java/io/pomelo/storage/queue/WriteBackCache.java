@@ -1,9 +1,11 @@
 package io.pomelo.storage.queue;
 
+import io.pomelo.storage.log.ReferenceChecksum;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The write-back cache of all queues. A tail holds its queue's unwritten entries, preceded by
@@ -30,6 +32,7 @@ final class WriteBackCache {
   private final QueueDirectory directory;
   private final QueueCatalog catalog;
   private final QueueLimits limits;
+  private final Supplier<EntryFormat> format;
   private final TailJournal journal;
   private final WriteScheduler scheduler;
   private final ChunkPool pool;
@@ -41,11 +44,16 @@ final class WriteBackCache {
   private long writingBytes;
   private long evictableBytes;
 
-  WriteBackCache(QueueDirectory directory, QueueCatalog catalog, QueueLimits limits) {
+  WriteBackCache(
+      QueueDirectory directory,
+      QueueCatalog catalog,
+      QueueLimits limits,
+      Supplier<EntryFormat> format) {
+    this.format = format;
     this.directory = directory;
     this.catalog = catalog;
     this.limits = limits;
-    journal = new TailJournal(directory, catalog, limits);
+    journal = new TailJournal(directory, catalog, limits, format);
     scheduler = new WriteScheduler(limits);
     pool = new ChunkPool(limits.memoryBudgetBytes());
     tails = new QueueTails(catalog, pool);
@@ -74,10 +82,22 @@ final class WriteBackCache {
     return scheduler.isWriting(queueId);
   }
 
-  long appendEntry(int queueId, long position, int size, int tagHash, int keyHash, long attribute) {
+  long appendEntry(
+      int queueId,
+      long position,
+      int size,
+      int checksum,
+      int tagHash,
+      long keyHash,
+      long attribute) {
+    if (format.get() == EntryFormat.NARROW) {
+      // Otherwise an entry would depend on whether its replica has restarted since.
+      checksum = ReferenceChecksum.NONE;
+      keyHash = Integer.toUnsignedLong((int) keyHash);
+    }
     long offset = catalog.allocateOffset(queueId);
-    journal.appendEntry(queueId, position, size, tagHash, keyHash, attribute);
-    pending.addEntry(queueId, offset, position, size, tagHash, keyHash, attribute);
+    journal.appendEntry(queueId, position, size, checksum, tagHash, keyHash, attribute);
+    pending.addEntry(queueId, offset, position, size, checksum, tagHash, keyHash, attribute);
     return offset;
   }
 
@@ -191,7 +211,7 @@ final class WriteBackCache {
     EntryBatch entries = new EntryBatch(count);
     tails.copyEntries(queueId, catalog.getUnwrittenOffset(queueId), count, entries);
     return FileAppend.planAppend(
-        queueId, catalog.getFiles(queueId), entries, limits.getMaxFileBlocks());
+        queueId, catalog.getFiles(queueId), entries, format.get(), limits.getMaxFileBlocks());
   }
 
   private void finishWrite(FileAppend append) {

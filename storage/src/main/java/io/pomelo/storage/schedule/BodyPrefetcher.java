@@ -32,7 +32,7 @@ final class BodyPrefetcher {
   private final LiveTimerFilter filter;
   private final EventReader eventReader;
 
-  /** The position and size of each body that awaits its read. */
+  /** Two elements for each body that awaits its read: its position, and (checksum, size). */
   private final LongArrayQueue missingBodies = new LongArrayQueue();
 
   private final long deadlineMs;
@@ -101,7 +101,7 @@ final class BodyPrefetcher {
               position,
               events.getFirstOffset() + i)) {
         missingBodies.addLong(position);
-        missingBodies.addLong(events.getSize(i));
+        missingBodies.addLong((long) events.getChecksum(i) << Integer.SIZE | events.getSize(i));
       }
     }
   }
@@ -109,12 +109,15 @@ final class BodyPrefetcher {
   private void readBodies(int count) {
     long[] positions = new long[count];
     int[] sizes = new int[count];
+    int[] checksums = new int[count];
     for (int i = 0; i < count; i++) {
       positions[i] = missingBodies.pollLong();
-      sizes[i] = (int) missingBodies.pollLong();
+      long checksumAndSize = missingBodies.pollLong();
+      sizes[i] = (int) checksumAndSize;
+      checksums[i] = (int) (checksumAndSize >> Integer.SIZE);
     }
     allowedBodyCount -= count;
 
-    bodies.readBodies(bucket.getStartMs(), positions, sizes, this::startReads);
+    bodies.readBodies(bucket.getStartMs(), positions, sizes, checksums, this::startReads);
   }
 }

@@ -169,8 +169,9 @@ final class BucketTable implements Encodable {
       int targetQueueId,
       long position,
       int size,
+      int checksum,
       int tagHash,
-      int keyHash) {
+      long keyHash) {
     Bucket bucket = findBucket(dueMs);
     if (bucket == null) {
       bucket =
@@ -180,7 +181,7 @@ final class BucketTable implements Encodable {
                       ? layout.chooseRange(dueMs, nowMs, latestFireMs)
                       : layout.chooseFixedRange(dueMs, nowMs)));
     }
-    addTimer(bucket, dueMs, targetQueueId, position, size, tagHash, keyHash);
+    addTimer(bucket, dueMs, targetQueueId, position, size, checksum, tagHash, keyHash);
     checkDensity(bucket);
     pendingCount++;
     lowestPosition = Math.min(lowestPosition, position);
@@ -195,7 +196,7 @@ final class BucketTable implements Encodable {
   void appendFire(Bucket bucket, FiredRange range, long nowMs) {
     long attribute =
         ScheduleEvents.encodeAttribute(ScheduleEvents.FIRE, range.lastRelativeDueMs(), 0);
-    queues.appendEntry(bucket.getQueueId(), range.lastOffset(), 0, 0, 0, attribute);
+    queues.appendEntry(bucket.getQueueId(), range.lastOffset(), 0, 0, 0, 0, attribute);
     highestFiredMs = Math.max(highestFiredMs, bucket.getStartMs() + range.lastRelativeDueMs());
     pendingCount -= range.timerCount();
     bucket.removeTimers(range.timerCount());
@@ -353,8 +354,9 @@ final class BucketTable implements Encodable {
           ScheduleEvents.getTargetQueueId(attribute),
           events.getPosition(index),
           events.getSize(index),
+          events.getChecksum(index),
           events.getTagHash(index),
-          events.getKeyHash(index));
+          events.getStoredKeyHash(index));
     }
   }
 
@@ -364,8 +366,9 @@ final class BucketTable implements Encodable {
       int targetQueueId,
       long position,
       int size,
+      int checksum,
       int tagHash,
-      int keyHash) {
+      long keyHash) {
     if (bucket.isDrained()) {
       drainedBuckets.removeBucket(bucket);
       pendingFirableBuckets.addBucket(bucket);
@@ -377,14 +380,14 @@ final class BucketTable implements Encodable {
     long attribute =
         ScheduleEvents.encodeAttribute(
             ScheduleEvents.SCHEDULE, bucket.toRelativeMs(dueMs), targetQueueId);
-    queues.appendEntry(bucket.getQueueId(), position, size, tagHash, keyHash, attribute);
+    queues.appendEntry(bucket.getQueueId(), position, size, checksum, tagHash, keyHash, attribute);
   }
 
   private void addCancellation(@Nullable Bucket bucket, long dueMs, long position) {
     if (bucket != null && bucket.getPendingCount() > 0) {
       long attribute =
           ScheduleEvents.encodeAttribute(ScheduleEvents.CANCEL, bucket.toRelativeMs(dueMs), 0);
-      queues.appendEntry(bucket.getQueueId(), position, 0, 0, 0, attribute);
+      queues.appendEntry(bucket.getQueueId(), position, 0, 0, 0, 0, attribute);
       bucket.addLiveCount(-1);
       bucket.requireCensus();
     }

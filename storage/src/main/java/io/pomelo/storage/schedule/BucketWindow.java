@@ -118,8 +118,9 @@ final class BucketWindow {
             (int) page.getAttribute(index),
             page.getPosition(index),
             page.getSize(index),
+            page.getChecksum(index),
             page.getTagHash(index),
-            page.getKeyHash(index));
+            page.getStoredKeyHash(index));
       }
       count++;
       lastDueMs = timers.getHeadDueMs();

@@ -12,7 +12,7 @@ final class DueTimeHeap implements FiringOrder {
   private static final int PAGE_ENTRIES = 32;
 
   /** An entry and its boxed key, plus their copies during {@link #removeLatestEntries}. */
-  static final int ENTRY_BYTES = 112;
+  static final int ENTRY_BYTES = 128;
 
   /** The entries in the order of their addition. */
   private final List<EntryBatch> pages = new ArrayList<>();
@@ -27,14 +27,7 @@ final class DueTimeHeap implements FiringOrder {
     if (addedCount % PAGE_ENTRIES == 0) {
       pages.add(new EntryBatch(PAGE_ENTRIES));
     }
-    pages
-        .getLast()
-        .addEntry(
-            events.getPosition(index),
-            events.getSize(index),
-            events.getTagHash(index),
-            events.getKeyHash(index),
-            attribute);
+    pages.getLast().addEntry(events, index, attribute);
     keys.add(((long) dueMs << Integer.SIZE) | addedCount++);
   }
 

@@ -27,8 +27,8 @@ final class EntryFifo {
     return head == tail && headIndex == head.getCount();
   }
 
-  void addEntry(long position, int size, int tagHash, int keyHash, long attribute) {
-    tail.addEntry(position, size, tagHash, keyHash, attribute);
+  void addEntry(EntryBatch source, int index, long attribute) {
+    tail.addEntry(source, index, attribute);
     if (tail.isFull()) {
       Page page = new Page(Math.min(2 * tail.getCapacity(), MAX_PAGE_ENTRIES));
       tail.next = page;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Orders the timers of one second without sorting, by one FIFO per millisecond. */
 final class MillisecondSlots implements FiringOrder {
   /** An entry, plus its share of partly filled pages. */
-  private static final int ENTRY_BYTES = 36;
+  private static final int ENTRY_BYTES = 45;
 
   private final @Nullable EntryFifo[] slots = new EntryFifo[BucketKind.FINE.getMaxWidthMs()];
 
@@ -27,12 +27,7 @@ final class MillisecondSlots implements FiringOrder {
       slot = new EntryFifo();
       slots[dueMs] = slot;
     }
-    slot.addEntry(
-        events.getPosition(index),
-        events.getSize(index),
-        events.getTagHash(index),
-        events.getKeyHash(index),
-        attribute);
+    slot.addEntry(events, index, attribute);
     firstSlot = Math.min(firstSlot, dueMs);
     lastSlot = Math.max(lastSlot, dueMs);
     entryCount++;

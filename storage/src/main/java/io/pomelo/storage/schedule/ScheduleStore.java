@@ -38,7 +38,7 @@ public final class ScheduleStore {
   private static final long MAX_TAIL_BYTES = 64 << 20;
 
   /** An entry, plus its share of partly filled pages and of the set of cancelled positions. */
-  private static final int LOADED_TIMER_BYTES = 48;
+  private static final int LOADED_TIMER_BYTES = 56;
 
   private final QueueStore queues;
   private final BucketTable table;
@@ -84,7 +84,9 @@ public final class ScheduleStore {
       TimerBodyStore bodies)
       throws IOException {
     long tailBytes = Math.min(memoryBudgetBytes / 2, MAX_TAIL_BYTES);
-    QueueStore queues = QueueStore.open(storage, QueueKind.SCHEDULE, tailBytes, checkpoint);
+    QueueStore queues =
+        QueueStore.open(
+            storage, QueueKind.SCHEDULE, tailBytes, checkpoint, context.formatVersion());
     // The cache must hold all buckets of one command, or that command could wait forever.
     long maxTimerCount =
         Math.max(MAX_FIRE_COUNT, (memoryBudgetBytes - tailBytes) / LOADED_TIMER_BYTES);
@@ -131,7 +133,8 @@ public final class ScheduleStore {
     return visitor ->
         scan.visitEvents(
             (events, index, _) ->
-                visitor.visitReference(events.getPosition(index), events.getSize(index)));
+                visitor.visitReference(
+                    events.getPosition(index), events.getSize(index), events.getChecksum(index)));
   }
 
   /** Starts a census, which the caller advances. At most one may be in use. */
@@ -184,8 +187,9 @@ public final class ScheduleStore {
                       ScheduleEvents.getTargetQueueId(events.getAttribute(index)),
                       events.getPosition(index),
                       events.getSize(index),
+                      events.getChecksum(index),
                       events.getTagHash(index),
-                      events.getKeyHash(index)));
+                      events.getStoredKeyHash(index)));
     }
   }
 
@@ -230,11 +234,13 @@ public final class ScheduleStore {
       int queueId,
       long position,
       int size,
+      int checksum,
       int tagHash,
-      int keyHash) {
+      long keyHash) {
     long dueMs = toDueMs(deliverAtMs);
     Bucket bucket =
-        table.appendSchedule(dueMs, commandTimestampMs, queueId, position, size, tagHash, keyHash);
+        table.appendSchedule(
+            dueMs, commandTimestampMs, queueId, position, size, checksum, tagHash, keyHash);
     // A timer that is already due would take a page that no other record shares.
     if (dueMs > commandTimestampMs && bucket.getKind() != BucketKind.OVERDUE) {
       bodies.copyBody(

@@ -17,7 +17,16 @@ public record TimerQuery(long fromMs, long fromPosition, long toMs, Filter filte
   }
 
   /** A timer that firing has not reached. */
-  public record Match(long dueMs, long position, int size, boolean isCancelled) {}
+  public record Match(long dueMs, long position, int size, int checksum, boolean isCancelled) {
+    /** Returns a key for a search among matches, which are ordered by due time and position. */
+    static Match createKey(long dueMs, long position) {
+      return new Match(dueMs, position, 0, 0, false);
+    }
+
+    Match toCancelled() {
+      return new Match(dueMs, position, size, checksum, true);
+    }
+  }
 
   /** Receives one call on the replica thread, unless the store closes first. */
   public interface Listener {

@@ -106,9 +106,11 @@ final class TimerSearch {
               .matchesTimer(
                   ScheduleEvents.getTargetQueueId(attribute),
                   position,
-                  events.getKeyHash(i),
+                  events.getLowKeyHash(i),
                   events.getSize(i))) {
-        addMatch(new Match(dueMs, position, events.getSize(i), false), events.getFirstOffset() + i);
+        addMatch(
+            new Match(dueMs, position, events.getSize(i), events.getChecksum(i), false),
+            events.getFirstOffset() + i);
       }
     }
   }
@@ -126,18 +128,16 @@ final class TimerSearch {
     if (matches.isEmpty() || !isInRange(dueMs, position)) {
       return;
     }
-    Map.Entry<Match, Long> entry = matches.ceilingEntry(new Match(dueMs, position, 0, true));
+    Map.Entry<Match, Long> entry = matches.ceilingEntry(Match.createKey(dueMs, position));
     if (entry != null && entry.getKey().position() == position) {
       matches.remove(entry.getKey());
-      matches.put(
-          new Match(entry.getKey().dueMs(), position, entry.getKey().size(), true),
-          entry.getValue());
+      matches.put(entry.getKey().toCancelled(), entry.getValue());
     }
   }
 
   private void removeFiredMatches(Bucket bucket, long lastDueMs, long lastOffset) {
     matches
-        .subMap(new Match(bucket.getStartMs(), 0, 0, false), new Match(lastDueMs + 1, 0, 0, false))
+        .subMap(Match.createKey(bucket.getStartMs(), 0), Match.createKey(lastDueMs + 1, 0))
         .entrySet()
         .removeIf(
             entry ->

@@ -1,7 +1,11 @@
 package io.pomelo.storage.schedule;
 
-/** Receives the references of timers as they fire. */
+/**
+ * Receives the references of timers as they fire. One that was scheduled before format version 4
+ * has no checksum, and only the low half of {@code keyHash}.
+ */
 @FunctionalInterface
 public interface TimerSink {
-  void publishMessage(int queueId, long position, int size, int tagHash, int keyHash);
+  void publishMessage(
+      int queueId, long position, int size, int checksum, int tagHash, long keyHash);
 }

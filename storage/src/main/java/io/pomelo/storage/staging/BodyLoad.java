@@ -26,6 +26,7 @@ final class BodyLoad implements ReadCallback {
   private final Target target;
   private final long[] positions;
   private final int[] sizes;
+  private final int[] checksums;
   private final Runnable onComplete;
   private final PartialRead prefetch;
 
@@ -34,7 +35,13 @@ final class BodyLoad implements ReadCallback {
   private int endIndex;
 
   /** Takes ownership of the arrays. */
-  BodyLoad(RecordReader log, Target target, long[] positions, int[] sizes, Runnable onComplete) {
+  BodyLoad(
+      RecordReader log,
+      Target target,
+      long[] positions,
+      int[] sizes,
+      int[] checksums,
+      Runnable onComplete) {
     this.log = log;
     this.target = target;
     this.onComplete = onComplete;
@@ -43,13 +50,15 @@ final class BodyLoad implements ReadCallback {
     for (int i = 0; i < positions.length; i++) {
       if (target.canStore(sizes[i])) {
         positions[count] = positions[i];
+        checksums[count] = checksums[i];
         sizes[count++] = sizes[i];
       } else {
-        prefetch.addRecord(positions[i], sizes[i], 0);
+        prefetch.addRecord(positions[i], sizes[i], checksums[i], 0);
       }
     }
     this.positions = Arrays.copyOf(positions, count);
     this.sizes = sizes;
+    this.checksums = checksums;
   }
 
   void startNextRead() {
@@ -61,6 +70,7 @@ final class BodyLoad implements ReadCallback {
       log.readRecords(
           Arrays.copyOfRange(positions, startIndex, endIndex),
           Arrays.copyOfRange(sizes, startIndex, endIndex),
+          Arrays.copyOfRange(checksums, startIndex, endIndex),
           endIndex - startIndex,
           this);
     } else if (prefetch.isEmpty()) {

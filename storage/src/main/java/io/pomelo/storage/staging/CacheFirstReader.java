@@ -6,6 +6,7 @@ import io.pomelo.storage.log.CachedRange;
 import io.pomelo.storage.log.PartialRead;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
+import io.pomelo.storage.log.ReferenceChecksum;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -50,24 +51,28 @@ final class CacheFirstReader implements RecordReader {
   }
 
   @Override
-  public void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback) {
+  public void readRecords(
+      long[] positions, int[] sizes, int[] checksums, int count, ReadCallback callback) {
     if (firedSeconds.isLoading()
         && !Arrays.stream(positions, 0, count).allMatch(cache::containsRecord)) {
       long[] retainedPositions = Arrays.copyOf(positions, count);
       int[] retainedSizes = Arrays.copyOf(sizes, count);
-      deferredReads.add(() -> readRecords(retainedPositions, retainedSizes, count, callback));
+      int[] retainedChecksums = Arrays.copyOf(checksums, count);
+      deferredReads.add(
+          () -> readRecords(retainedPositions, retainedSizes, retainedChecksums, count, callback));
       return;
     }
     if (Arrays.stream(positions, 0, count).noneMatch(cache::containsRecord)) {
-      log.readRecords(positions, sizes, count, callback);
+      log.readRecords(positions, sizes, checksums, count, callback);
       return;
     }
     ByteBuf content =
         allocator.directBuffer(Arrays.stream(sizes, 0, count).reduce(0, Math::addExact));
     PartialRead logRead = new PartialRead(count);
     for (int i = 0; i < count; i++) {
-      if (!cache.copyRecord(positions[i], sizes[i], content)) {
-        logRead.addRecord(positions[i], sizes[i], content.writerIndex());
+      if (!cache.copyRecord(positions[i], sizes[i], content)
+          || !ReferenceChecksum.retainIfMatching(checksums[i], content, sizes[i])) {
+        logRead.addRecord(positions[i], sizes[i], checksums[i], content.writerIndex());
         content.writerIndex(content.writerIndex() + sizes[i]);
       }
     }

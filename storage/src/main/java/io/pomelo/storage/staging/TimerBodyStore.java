@@ -194,7 +194,8 @@ public final class TimerBodyStore {
    * Reads bodies from the log, after {@link #advanceLoad} for their second, and then runs {@code
    * onComplete}. Takes ownership of the arrays, which must not be empty.
    */
-  public void readBodies(long secondMs, long[] positions, int[] sizes, Runnable onComplete) {
+  public void readBodies(
+      long secondMs, long[] positions, int[] sizes, int[] checksums, Runnable onComplete) {
     StagedSecond second = Objects.requireNonNull(pendingSeconds.get(secondMs));
     BodyLoad.Target target =
         new BodyLoad.Target() {
@@ -217,6 +218,7 @@ public final class TimerBodyStore {
             target,
             positions,
             sizes,
+            checksums,
             () -> {
               runningLoadCount--;
               onComplete.run();

@@ -12,6 +12,7 @@ import io.pomelo.storage.checkpoint.CheckpointStore;
 import io.pomelo.storage.file.MemoryFileSystem;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
+import io.pomelo.storage.log.ReferenceChecksum;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -96,16 +97,17 @@ final class CompactionFixture implements RecordReader {
         visitor -> {
           liveRecords
               .reversed()
-              .forEach(
-                  (position, record) -> visitor.visitReference(position, record.readableBytes()));
+              .forEach((position, record) -> visitRecord(visitor, position, record));
           // A reference that moves during a scan is reported twice.
           liveRecords.entrySet().stream()
               .limit(1)
-              .forEach(
-                  first ->
-                      visitor.visitReference(first.getKey(), first.getValue().readableBytes()));
+              .forEach(first -> visitRecord(visitor, first.getKey(), first.getValue()));
           return ScanStatus.COMPLETE;
         });
+  }
+
+  private static void visitRecord(ReferenceScan.Visitor visitor, long position, ByteBuf record) {
+    visitor.visitReference(position, record.readableBytes(), ReferenceChecksum.of(record, 0));
   }
 
   void runPass(ReferenceScan scan) {
@@ -163,6 +165,9 @@ final class CompactionFixture implements RecordReader {
             positions.stream()
                 .mapToInt(position -> records.get(position).readableBytes())
                 .toArray(),
+            positions.stream()
+                .mapToInt(position -> ReferenceChecksum.of(records.get(position), 0))
+                .toArray(),
             positions.size(),
             new ReadCallback() {
               @Override
@@ -191,7 +196,8 @@ final class CompactionFixture implements RecordReader {
   }
 
   @Override
-  public void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback) {
+  public void readRecords(
+      long[] positions, int[] sizes, int[] checksums, int count, ReadCallback callback) {
     ByteBuf[] records =
         Arrays.stream(positions, 0, count).mapToObj(log::get).toArray(ByteBuf[]::new);
     executors.replica.execute(

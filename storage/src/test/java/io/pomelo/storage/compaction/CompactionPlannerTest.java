@@ -22,8 +22,8 @@ class CompactionPlannerTest {
     CompactedFile sparseFile = new CompactedFile(1, 100_000, 40_000, 40_000, 40_100);
     CompactionPlanner planner =
         new CompactionPlanner(goal, 200_000, List.of(smallFile, sparseFile), _ -> false);
-    planner.visitReference(0, 4_000);
-    planner.visitReference(100_000, 7_000);
+    planner.visitReference(0, 4_000, 1);
+    planner.visitReference(100_000, 7_000, 2);
 
     assertThat(planner.selectRanges(CompactionPolicy.IMMEDIATE))
         .containsExactly(new PositionRange(100_000, 200_000));

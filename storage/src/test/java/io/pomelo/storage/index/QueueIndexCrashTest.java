@@ -2,8 +2,10 @@ package io.pomelo.storage.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.log.ReferenceChecksum;
 import io.pomelo.storage.queue.CrashSimulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +20,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Compares every index with a model, with crashes before random file operations. */
+/**
+ * Compares every index with a model, with crashes before random file operations. Most runs change
+ * from format version 3 to 4.
+ */
 final class QueueIndexCrashTest {
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("pomelo.seedCount", 100));
@@ -30,7 +35,20 @@ final class QueueIndexCrashTest {
     new IndexSimulation(seed).run();
   }
 
-  private record Entry(long position, int size, int tagHash, int keyHash, long visiblePosition) {}
+  private record Entry(
+      long position, int size, int checksum, int tagHash, long keyHash, long visiblePosition) {
+    Entry toStored(int formatVersion) {
+      return formatVersion >= FormatVersion.V4
+          ? this
+          : new Entry(
+              position,
+              size,
+              ReferenceChecksum.NONE,
+              tagHash,
+              keyHash & 0xFFFF_FFFFL,
+              visiblePosition);
+    }
+  }
 
   private static final class ModelQueue {
     final List<Entry> entries = new ArrayList<>();
@@ -46,6 +64,9 @@ final class QueueIndexCrashTest {
     private final long commandSeed = random.nextLong();
     private final int queueCount = 1 + random.nextInt(1 << random.nextInt(8));
     private final int retainedCommandCount = 4 << random.nextInt(10);
+    private final int firstVersion4Command =
+        Math.floorMod(commandSeed, 1 << Math.floorMod(commandSeed >> 32, 11));
+    private int formatVersion;
     private List<ModelQueue> model;
     private QueueIndexStore store;
 
@@ -56,11 +77,14 @@ final class QueueIndexCrashTest {
     @Override
     protected void openStore(Checkpoint checkpoint, int commandCount, long memoryBudgetBytes)
         throws IOException {
+      formatVersion = FormatVersion.V3;
       model = IntStream.range(0, queueCount).mapToObj(_ -> new ModelQueue()).toList();
       for (int i = 0; i < commandCount; i++) {
         executeCommand(i, /* updatesStore= */ false);
       }
-      store = QueueIndexStore.open(environment.getContext(), memoryBudgetBytes, checkpoint);
+      store =
+          QueueIndexStore.open(
+              environment.getContext(), memoryBudgetBytes, checkpoint, () -> formatVersion);
       for (int queueId = 0; queueId < queueCount; queueId++) {
         assertThat(store.getEndOffset(queueId)).isEqualTo(model.get(queueId).entries.size());
       }
@@ -150,8 +174,9 @@ final class QueueIndexCrashTest {
                       new Entry(
                           entries.getPosition(i),
                           entries.getSize(i),
+                          entries.getChecksum(i),
                           entries.getTagHash(i),
-                          entries.getKeyHash(i),
+                          entries.getStoredKeyHash(i),
                           entries.getVisiblePosition(i)))
               .toList();
       assertThat(actual).isEqualTo(queue.entries.subList(firstOffset, firstOffset + actual.size()));
@@ -159,6 +184,7 @@ final class QueueIndexCrashTest {
 
     /** Executes the command that the seed and {@code commandIndex}, its log position, determine. */
     private void executeCommand(int commandIndex, boolean updatesStore) {
+      formatVersion = commandIndex < firstVersion4Command ? FormatVersion.V3 : FormatVersion.V4;
       RandomGenerator commandRandom = new SplittableRandom(commandSeed + commandIndex);
       for (int i = commandRandom.nextInt(1 << commandRandom.nextInt(9)); i >= 0; i--) {
         int queueId = chooseQueue(commandRandom);
@@ -178,9 +204,10 @@ final class QueueIndexCrashTest {
                   commandRandom.nextInt(),
                   commandRandom.nextInt(),
                   commandRandom.nextInt(),
+                  commandRandom.nextLong(),
                   commandIndex);
           long expectedOffset = queue.entries.size();
-          queue.entries.add(entry);
+          queue.entries.add(entry.toStored(formatVersion));
           storeUpdate =
               () ->
                   assertThat(
@@ -188,6 +215,7 @@ final class QueueIndexCrashTest {
                               queueId,
                               entry.position(),
                               entry.size(),
+                              entry.checksum(),
                               entry.tagHash(),
                               entry.keyHash(),
                               commandIndex))

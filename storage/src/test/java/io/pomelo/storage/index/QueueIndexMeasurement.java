@@ -2,6 +2,7 @@ package io.pomelo.storage.index;
 
 import static io.pomelo.storage.queue.MeasurementEnvironment.getMillisSince;
 
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.queue.MeasurementEnvironment;
 import java.io.IOException;
@@ -27,7 +28,8 @@ final class QueueIndexMeasurement {
     long budgetBytes = Long.parseLong(arguments[2]) << 20;
     try (MeasurementEnvironment environment = new MeasurementEnvironment(Path.of(arguments[0]))) {
       QueueIndexStore store =
-          QueueIndexStore.open(environment.getContext(), budgetBytes, Checkpoint.EMPTY);
+          QueueIndexStore.open(
+              environment.getContext(), budgetBytes, Checkpoint.EMPTY, () -> FormatVersion.CURRENT);
       appendEntries(
           environment,
           store,
@@ -43,7 +45,9 @@ final class QueueIndexMeasurement {
       store.close();
 
       long startNanos = System.nanoTime();
-      QueueIndexStore.open(environment.getContext(), budgetBytes, checkpoint).close();
+      QueueIndexStore.open(
+              environment.getContext(), budgetBytes, checkpoint, () -> FormatVersion.CURRENT)
+          .close();
       System.out.printf("recovery %.0f ms%n", getMillisSince(startNanos));
     }
   }
@@ -72,7 +76,7 @@ final class QueueIndexMeasurement {
         long batchNanos = System.nanoTime();
         for (int queueId : queueIds) {
           long position = 1024 * entryCount++;
-          store.append(queueId, position, 1024, 0, queueId, position);
+          store.append(queueId, position, 1024, 1, 0, queueId, position);
         }
         appendMs += getMillisSince(batchNanos);
       }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.file.Blocks;
@@ -49,6 +50,47 @@ class QueueIndexRepairTest {
 
     assertThat(damaged.scrubFiles()).isEmpty();
     assertThat(damaged.listPositions()).hasSize(ENTRIES_PER_QUEUE).isEqualTo(peer.listPositions());
+  }
+
+  @Test
+  void repairsTheFilesOfBothFormatVersions() throws IOException {
+    for (Store store : List.of(damaged, peer)) {
+      store.formatVersion = FormatVersion.V4;
+      store.appendEntries(QUEUE_COUNT * ENTRIES_PER_QUEUE + 1, QUEUE_COUNT * 10_000);
+    }
+    List<Long> expected = damaged.listHashes();
+    Path wideFile = damaged.index.locateEntry(0, ENTRIES_PER_QUEUE);
+    for (Path file : List.of(FIRST_FILE, wideFile)) {
+      FileDamage.DELETED.damageFile(damaged.environment.fileSystem, file, 0);
+    }
+
+    assertThat(damaged.scrubFiles()).hasSize(2);
+    assertThat(repairFromPeer()).containsOnly(Status.INTACT);
+
+    assertThat(damaged.scrubFiles()).isEmpty();
+    assertThat(damaged.listHashes())
+        .isEqualTo(expected)
+        .startsWith(0L, (1L << 32) - 3)
+        .endsWith(150_000L, -150_000L);
+  }
+
+  @Test
+  void version3ExchangesEntriesOf32Bytes() throws IOException {
+    FileDamage.DELETED.damageFile(damaged.environment.fileSystem, FIRST_FILE, 0);
+    damaged.scrubFiles();
+    ByteBuf request = Unpooled.buffer();
+
+    damaged
+        .index
+        .getRepairableStore()
+        .getDamageQueue()
+        .findDueItem(0)
+        .getDamage()
+        .encodeRequest(request);
+
+    assertThat(request).isEqualTo(Unpooled.buffer().writeInt(0).writeLong(0).writeInt(64 * 127));
+    assertThat(peer.readCopy(Unpooled.buffer().writeInt(0).writeLong(0).writeInt(1)).content())
+        .isEqualTo(Unpooled.copyLong(2L << 32 | 1, 3, 2L << 32 | 0xFFFF_FFFDL, 3));
   }
 
   @Test
@@ -135,10 +177,18 @@ class QueueIndexRepairTest {
     final QueueStoreEnvironment environment = new QueueStoreEnvironment();
     final QueueIndexStore index;
 
+    int formatVersion = FormatVersion.V3;
+
     Store(long memoryBudgetBytes) throws IOException {
-      index = QueueIndexStore.open(environment.getContext(), memoryBudgetBytes, Checkpoint.EMPTY);
-      for (int position = 1; position <= QUEUE_COUNT * ENTRIES_PER_QUEUE; position++) {
-        index.append(position % QUEUE_COUNT, position, 1, 2, 3, position);
+      index =
+          QueueIndexStore.open(
+              environment.getContext(), memoryBudgetBytes, Checkpoint.EMPTY, () -> formatVersion);
+      appendEntries(1, QUEUE_COUNT * ENTRIES_PER_QUEUE);
+    }
+
+    void appendEntries(int firstPosition, int count) {
+      for (int position = firstPosition; position < firstPosition + count; position++) {
+        index.append(position % QUEUE_COUNT, position, 1, position, 2, -position, position);
         environment.runUntilIdle(index::poll);
       }
     }
@@ -157,6 +207,21 @@ class QueueIndexRepairTest {
         environment.executors.runAll();
       } while (!results.getLast().isPassComplete());
       return results.stream().flatMap(result -> result.failures().stream()).toList();
+    }
+
+    /** Returns the checksum and the key hash of each entry of queue 0. */
+    List<Long> listHashes() throws IOException {
+      List<Long> hashes = new ArrayList<>();
+      index.visitEntries(
+          0,
+          entries ->
+              IntStream.range(0, entries.getCount())
+                  .forEach(
+                      i ->
+                          hashes.addAll(
+                              List.of(
+                                  (long) entries.getChecksum(i), entries.getStoredKeyHash(i)))));
+      return hashes;
     }
 
     List<Long> listPositions() throws IOException {

@@ -3,6 +3,7 @@ package io.pomelo.storage.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.MemoryCheckpointBuilder;
@@ -35,7 +36,9 @@ final class QueueIndexStoreTest {
 
   @BeforeEach
   void openStore() throws IOException {
-    store = QueueIndexStore.open(environment.getContext(), budgetBytes, Checkpoint.EMPTY);
+    store =
+        QueueIndexStore.open(
+            environment.getContext(), budgetBytes, Checkpoint.EMPTY, () -> FormatVersion.CURRENT);
   }
 
   @Test
@@ -315,7 +318,7 @@ final class QueueIndexStoreTest {
   private void appendEntries(int queueId, int count) {
     for (int i = 0; i < count; i++) {
       long position = nextPosition++;
-      store.append(queueId, position, 1, 2, 3, position);
+      store.append(queueId, position, 1, 2, 3, 4, position);
     }
     environment.runUntilIdle(store::poll);
   }
@@ -332,7 +335,9 @@ final class QueueIndexStoreTest {
 
   private void restart(Checkpoint checkpoint) throws IOException {
     environment.simulatePowerLoss();
-    store = QueueIndexStore.open(environment.getContext(), budgetBytes, checkpoint);
+    store =
+        QueueIndexStore.open(
+            environment.getContext(), budgetBytes, checkpoint, () -> FormatVersion.CURRENT);
     environment.runUntilIdle(store::poll);
   }
 }

@@ -3,6 +3,7 @@ package io.pomelo.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.checkpoint.CheckpointStore;
 import io.pomelo.storage.file.Blocks;
@@ -64,7 +65,7 @@ class FullDiskTest {
     fillDisk();
 
     for (int i = 0; i < entryCount; i++) {
-      index.append(0, i, 100, 0, 0, i);
+      index.append(0, i, 100, 1, 0, 0, i);
     }
     index.poll();
     checkpoints.publish(index::captureCheckpoint);
@@ -103,7 +104,8 @@ class FullDiskTest {
     return QueueIndexStore.open(
         new QueueStoreContext(fileSystem, executors, STATE_DIRECTORY),
         1 << 20,
-        checkpoints.takeRecovered());
+        checkpoints.takeRecovered(),
+        () -> FormatVersion.CURRENT);
   }
 
   private void fillDisk() {

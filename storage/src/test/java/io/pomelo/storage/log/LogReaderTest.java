@@ -132,8 +132,11 @@ class LogReaderTest {
   }
 
   private RecordingReadCallback readRecords(int... indexes) {
+    int[] checksums =
+        Arrays.stream(indexes).map(index -> ReferenceChecksum.of(records.get(index), 0)).toArray();
     RecordingReadCallback callback = new RecordingReadCallback();
-    reader.readRecords(getPositions(indexes), getSizes(indexes), indexes.length, callback);
+    reader.readRecords(
+        getPositions(indexes), getSizes(indexes), checksums, indexes.length, callback);
     fixture.runUntilIdle();
     return callback;
   }

@@ -37,7 +37,11 @@ class RecordReadTest {
       new RecordContent("key-" + index, "", Map.of(), new byte[900])
           .writeRecord(record, 0, 0, 0, 0);
       if (index % stride == 0) {
-        read.addRecord(log.writerIndex(), record.readableBytes(), expected.writerIndex());
+        read.addRecord(
+            log.writerIndex(),
+            record.readableBytes(),
+            ReferenceChecksum.of(record, 0),
+            expected.writerIndex());
         expected.writeBytes(record.slice());
       }
       log.writeBytes(record);

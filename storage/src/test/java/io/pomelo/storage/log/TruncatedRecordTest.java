@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.record.RecordContent;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.DiskFullException;
@@ -28,20 +27,17 @@ class TruncatedRecordTest {
   @Timeout(60)
   void lostWriteDoesNotExposeARecordOfATruncatedEntry() throws IOException {
     fixture.openLog(LogPoint.ORIGIN);
-    int size = writeRecord(1, "declined");
+    writeRecord(1, "declined");
     fixture.log.truncateAfter(LogPoint.ORIGIN);
 
-    assertLostWriteIsDetected(size);
+    assertLostWriteIsDetected(/* hasChecksum= */ false);
   }
 
   @Test
   @Timeout(60)
-  @ExpectedFailure(
-      bug = "storage-stale-block-served-as-another-message",
-      message = "the failure of the read")
   void lostErasureAndLostWriteDoNotExposeARecordOfATruncatedEntry() throws IOException {
     fixture.openLog(LogPoint.ORIGIN);
-    int size = writeRecord(1, "declined");
+    writeRecord(1, "declined");
     try (FileHandle handle = fixture.fileSystem.open(fixture.files.getFile(0), OpenMode.WRITE)) {
       ByteBuffer truncatedBlock = ByteBuffer.allocate(Blocks.SIZE);
       handle.readFully(truncatedBlock, 0);
@@ -50,7 +46,7 @@ class TruncatedRecordTest {
       handle.writeFully(truncatedBlock.flip(), 0);
     }
 
-    assertLostWriteIsDetected(size);
+    assertLostWriteIsDetected(/* hasChecksum= */ true);
   }
 
   @Test
@@ -63,23 +59,29 @@ class TruncatedRecordTest {
             throw new DiskFullException(path, null);
           }
         });
-    int size = writeRecord(1, "declined");
+    writeRecord(1, "declined");
     fixture.fileSystem.setFaultInjector(FaultInjector.NONE);
     assertThat(fixture.restartLog(LogPoint.ORIGIN).getLast()).isEqualTo(LogPoint.ORIGIN);
 
-    assertLostWriteIsDetected(size);
+    assertLostWriteIsDetected(/* hasChecksum= */ false);
   }
 
-  private void assertLostWriteIsDetected(int size) throws IOException {
+  private void assertLostWriteIsDetected(boolean hasChecksum) throws IOException {
     fixture.runUntilIdle();
+    ByteBuf record;
     try (FileHandle handle = fixture.fileSystem.open(fixture.files.getFile(0), OpenMode.WRITE)) {
       ByteBuffer previousBlock = ByteBuffer.allocate(Blocks.SIZE);
       handle.readFully(previousBlock, 0);
-      writeRecord(2, "accepted");
+      record = writeRecord(2, "accepted");
       handle.writeFully(previousBlock.flip(), 0);
     }
     RecordRead read = new RecordRead(fixture.files, 1);
-    read.addRecord(LogEntry.HEADER_SIZE, size, 0);
+    int size = record.readableBytes();
+    read.addRecord(
+        LogEntry.HEADER_SIZE,
+        size,
+        hasChecksum ? ReferenceChecksum.of(record, 0) : ReferenceChecksum.NONE,
+        0);
 
     Throwable failure =
         catchThrowable(
@@ -88,12 +90,12 @@ class TruncatedRecordTest {
     assertThat(failure).as("the failure of the read").isInstanceOf(CorruptionException.class);
   }
 
-  private int writeRecord(long term, String key) {
+  private ByteBuf writeRecord(long term, String key) {
     ByteBuf record = Unpooled.buffer();
     new RecordContent(key, "", Map.of(), new byte[100]).writeRecord(record, 0, 0, 0, 0);
     fixture.log.append(
         LogFixture.createEntry(LogPoint.ORIGIN, term, ByteBufUtil.getBytes(record)), 0);
     fixture.runUntilIdle();
-    return record.readableBytes();
+    return record;
   }
 }

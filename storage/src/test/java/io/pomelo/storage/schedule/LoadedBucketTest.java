@@ -34,7 +34,9 @@ class LoadedBucketTest {
     QueueStoreContext context =
         new QueueStoreContext(
             new MemoryFileSystem(), new ManualExecutors().getExecutors(), Path.of("/state"));
-    queues = QueueStore.open(context, QueueKind.SCHEDULE, 64 << 20, Checkpoint.EMPTY);
+    queues =
+        QueueStore.open(
+            context, QueueKind.SCHEDULE, 64 << 20, Checkpoint.EMPTY, () -> FormatVersion.CURRENT);
     table =
         new BucketTable(queues, new ScheduleContext(() -> FormatVersion.CURRENT, (_, _) -> true));
   }
@@ -42,7 +44,7 @@ class LoadedBucketTest {
   @Test
   void cancellationsThatNameNoTimerAreDroppedAndOthersKept() {
     for (long position = 0; position < 100; position++) {
-      table.appendSchedule(DUE_MS + position % 3, 0, 0, position, 1, 0, 0);
+      table.appendSchedule(DUE_MS + position % 3, 0, 0, position, 1, 1, 0, 0);
       if (position % 2 == 0) {
         table.appendCancel(DUE_MS + position % 3, position);
       }
@@ -54,7 +56,8 @@ class LoadedBucketTest {
     assertThat(bucket.tryCatchUp()).isTrue();
     assertThat(bucket.getCancelledCount()).isLessThan(1500);
     List<Long> firedPositions = new ArrayList<>();
-    bucket.fireTimers(Long.MAX_VALUE, 100, (_, position, _, _, _) -> firedPositions.add(position));
+    bucket.fireTimers(
+        Long.MAX_VALUE, 100, (_, position, _, _, _, _) -> firedPositions.add(position));
     assertThat(firedPositions).hasSize(50).allMatch(position -> position % 2 == 1);
   }
 
@@ -73,7 +76,7 @@ class LoadedBucketTest {
     for (int round = 0; round == 0 || !pendingKeys.isEmpty(); round++) {
       for (int count = round == 0 ? 450_000 : 1000; count > 0; count--) {
         long dueMs = DUE_MS + random.nextInt(spanMs);
-        table.appendSchedule(dueMs, nowMs, 0, timerCount, 1, 0, 0);
+        table.appendSchedule(dueMs, nowMs, 0, timerCount, 1, 1, 0, 0);
         pendingKeys.add(dueMs << Integer.SIZE | timerCount++);
         // A cancellation needs the timer's bucket, but not its exact due time.
         int cancelledPosition = random.nextInt(timerCount);
@@ -103,7 +106,7 @@ class LoadedBucketTest {
               .fireTimers(
                   Long.MAX_VALUE,
                   ScheduleStore.MAX_FIRE_COUNT,
-                  (_, position, _, _, _) -> firedPositions.add(position));
+                  (_, position, _, _, _, _) -> firedPositions.add(position));
       table.appendFire(bucket, range, nowMs);
       assertThat(range.timerCount()).isEqualTo(expectedCount);
       assertThat(firedPositions).isEqualTo(expectedPositions);

@@ -48,7 +48,8 @@ final class PrefetchRecorder implements RecordReader {
   }
 
   @Override
-  public void readRecords(long[] recordPositions, int[] sizes, int count, ReadCallback callback) {
+  public void readRecords(
+      long[] recordPositions, int[] sizes, int[] checksums, int count, ReadCallback callback) {
     throw new AssertionError("unexpected read of " + count + " records");
   }
 }

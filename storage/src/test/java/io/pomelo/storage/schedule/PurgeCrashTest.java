@@ -122,7 +122,7 @@ final class PurgeCrashTest {
       }
       try {
         if (scan != null
-            && scan.advanceScan((position, _) -> scannedPositions.add(position))
+            && scan.advanceScan((position, _, _) -> scannedPositions.add(position))
                 == ScanStatus.COMPLETE) {
           scan = null;
           assertThat(liveTimers)
@@ -149,7 +149,7 @@ final class PurgeCrashTest {
         store.tryFireTimers(
             Long.MAX_VALUE / 2,
             5000,
-            (queueId, position, _, _, _) -> {
+            (queueId, position, _, _, _, _) -> {
               if (queueId != DELETED_QUEUE_ID) {
                 firedPositions.add(position);
               }
@@ -188,7 +188,7 @@ final class PurgeCrashTest {
     private BooleanSupplier generateOrphanedSend() {
       Timer timer = new Timer(FIRST_DUE_MS + random.nextLong(2 * spreadMs), nextPosition++);
       return () -> {
-        store.scheduleTimer(timer.dueMs(), 0, DELETED_QUEUE_ID, timer.position(), 1, 0, 0);
+        store.scheduleTimer(timer.dueMs(), 0, DELETED_QUEUE_ID, timer.position(), 1, 1, 0, 0);
         return true;
       };
     }
@@ -201,7 +201,7 @@ final class PurgeCrashTest {
       liveTimers.addAll(timers);
       return () -> {
         timers.forEach(
-            timer -> store.scheduleTimer(timer.dueMs(), 0, 0, timer.position(), 1, 0, 0));
+            timer -> store.scheduleTimer(timer.dueMs(), 0, 0, timer.position(), 1, 1, 0, 0));
         return true;
       };
     }

@@ -214,6 +214,7 @@ final class ScheduleCrashTest {
                 timer.sequence(),
                 timer.position(),
                 timer.sequence() + 1,
+                1,
                 -timer.sequence(),
                 ~timer.sequence());
           }
@@ -228,8 +229,8 @@ final class ScheduleCrashTest {
             store.tryFireTimers(
                 fire.throughMs(),
                 fire.maxCount(),
-                (sequence, position, size, tagHash, keyHash) -> {
-                  assertThat(List.of(size, tagHash, keyHash))
+                (sequence, position, size, _, tagHash, keyHash) -> {
+                  assertThat(List.of(size, tagHash, (int) keyHash))
                       .isEqualTo(List.of(sequence + 1, -sequence, ~sequence));
                   assertThat(allTimers.get(sequence).dueMs()).isLessThanOrEqualTo(fire.throughMs());
                   published.add(new Timer(allTimers.get(sequence).dueMs(), sequence, position));

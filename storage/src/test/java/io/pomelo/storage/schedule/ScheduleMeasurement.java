@@ -77,6 +77,7 @@ final class ScheduleMeasurement {
           random.nextInt(QUEUE_COUNT),
           i * RECORD_BYTES,
           RECORD_BYTES,
+          1,
           0,
           0);
     }
@@ -123,7 +124,8 @@ final class ScheduleMeasurement {
 
   private void fireBurst() throws IOException, InterruptedException {
     QueueIndexStore index =
-        QueueIndexStore.open(environment.getContext(), 512 << 20, Checkpoint.EMPTY);
+        QueueIndexStore.open(
+            environment.getContext(), 512 << 20, Checkpoint.EMPTY, () -> FormatVersion.CURRENT);
     long pendingCount = store.getPendingCount();
     List<Double> commandMillis = new ArrayList<>();
     while (store.findEarliestDueMs(BURST_START_MS + 999).isPresent()) {
@@ -131,8 +133,8 @@ final class ScheduleMeasurement {
       store.tryFireTimers(
           BURST_START_MS + 999,
           FIRE_COUNT,
-          (queueId, position, size, tagHash, keyHash) ->
-              index.append(queueId, position, size, tagHash, keyHash, 0));
+          (queueId, position, size, checksum, tagHash, keyHash) ->
+              index.append(queueId, position, size, checksum, tagHash, keyHash, 0));
       commandMillis.add(getMillisSince(startNanos));
       index.poll();
       awaitCapacity();

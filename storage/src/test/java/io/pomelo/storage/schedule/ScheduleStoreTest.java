@@ -84,7 +84,7 @@ final class ScheduleStoreTest {
 
     assertThat(
             store.tryFireTimers(
-                NOW_MS + 1000, 2, (_, position, _, _, _) -> positions.add(position)))
+                NOW_MS + 1000, 2, (_, position, _, _, _, _) -> positions.add(position)))
         .isFalse();
     assertThat(positions).isEmpty();
     assertThat(fireTimers(NOW_MS + 1000, 2)).containsExactly((long) UNCACHED_COUNT, 0L);
@@ -218,7 +218,7 @@ final class ScheduleStoreTest {
     environment.fileSystem.flipBit(file, 100);
 
     for (int attempt = 0; attempt < 3; attempt++) {
-      assertThat(store.tryFireTimers(NOW_MS, 1, (_, _, _, _, _) -> fail("a timer fired")))
+      assertThat(store.tryFireTimers(NOW_MS, 1, (_, _, _, _, _, _) -> fail("a timer fired")))
           .isFalse();
       environment.runUntilIdle(store::poll);
     }
@@ -259,7 +259,7 @@ final class ScheduleStoreTest {
 
   private void scheduleTimers(long deliverAtMs, int count) {
     for (int i = 0; i < count; i++) {
-      store.scheduleTimer(deliverAtMs, NOW_MS, 0, nextPosition++, 1, 0, 0);
+      store.scheduleTimer(deliverAtMs, NOW_MS, 0, nextPosition++, 1, 1, 0, 0);
       if (!store.hasCapacity() || i == count - 1) {
         environment.runUntilIdle(store::poll);
       }
@@ -279,7 +279,7 @@ final class ScheduleStoreTest {
     applyWhenReady(
         () ->
             store.tryFireTimers(
-                throughMs, maxCount, (_, position, _, _, _) -> positions.add(position)));
+                throughMs, maxCount, (_, position, _, _, _, _) -> positions.add(position)));
     return positions;
   }
 

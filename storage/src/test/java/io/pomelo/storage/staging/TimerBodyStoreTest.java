@@ -17,6 +17,7 @@ import io.pomelo.storage.file.OpenMode;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
 import io.pomelo.storage.log.RecordingReadCallback;
+import io.pomelo.storage.log.ReferenceChecksum;
 import io.pomelo.storage.queue.QueueStoreEnvironment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -195,7 +196,9 @@ class TimerBodyStoreTest {
     long[] positions = {1, 2, 0};
     RecordingReadCallback callback = new RecordingReadCallback();
 
-    store.getRecordReader().readRecords(positions, log.getSizes(positions), 3, callback);
+    store
+        .getRecordReader()
+        .readRecords(positions, log.getSizes(positions), log.getChecksums(positions), 3, callback);
     environment.executors.runAll();
 
     assertThat(callback.content)
@@ -209,7 +212,8 @@ class TimerBodyStoreTest {
     for (long secondMs = 0; secondMs < NEAR_MS && store.canReadBodies(); secondMs += 1000) {
       long[] positions = {log.appendRecord(100)};
       store.advanceLoad(secondMs);
-      store.readBodies(secondMs, positions, log.getSizes(positions), () -> {});
+      store.readBodies(
+          secondMs, positions, log.getSizes(positions), log.getChecksums(positions), () -> {});
       startedCount++;
     }
     assertThat(startedCount).isEqualTo(3);
@@ -275,7 +279,9 @@ class TimerBodyStoreTest {
     long[] positions = {5, 500, 900};
     RecordingReadCallback callback = new RecordingReadCallback();
 
-    store.getRecordReader().readRecords(positions, log.getSizes(positions), 3, callback);
+    store
+        .getRecordReader()
+        .readRecords(positions, log.getSizes(positions), log.getChecksums(positions), 3, callback);
     for (int poll = 0; poll < 5; poll++) {
       store.advanceFiredSeconds(NEAR_MS);
       environment.executors.runAll();
@@ -295,7 +301,9 @@ class TimerBodyStoreTest {
     long[] positions = {log.appendRecord(200)};
     RecordingReadCallback callback = new RecordingReadCallback();
 
-    store.getRecordReader().readRecords(positions, log.getSizes(positions), 1, callback);
+    store
+        .getRecordReader()
+        .readRecords(positions, log.getSizes(positions), log.getChecksums(positions), 1, callback);
     environment.executors.runAll();
 
     assertThat(callback.content).isEqualTo(ByteBufUtil.getBytes(log.getRecord(positions[0])));
@@ -353,7 +361,8 @@ class TimerBodyStoreTest {
     for (long position : Objects.requireNonNull(positionsBySecond.get(secondMs))) {
       if (!store.containsBody(position)) {
         long[] positions = {position};
-        store.readBodies(secondMs, positions, log.getSizes(positions), () -> {});
+        store.readBodies(
+            secondMs, positions, log.getSizes(positions), log.getChecksums(positions), () -> {});
         environment.executors.runAll();
       }
     }
@@ -400,6 +409,12 @@ class TimerBodyStoreTest {
           .toArray();
     }
 
+    int[] getChecksums(long[] positions) {
+      return Arrays.stream(positions)
+          .mapToInt(position -> ReferenceChecksum.of(getRecord(position), 0))
+          .toArray();
+    }
+
     ByteBuf concatenateRecords(long[] positions, int count) {
       return Unpooled.copiedBuffer(
           Arrays.stream(positions, 0, count).mapToObj(this::getRecord).toArray(ByteBuf[]::new));
@@ -414,7 +429,8 @@ class TimerBodyStoreTest {
     }
 
     @Override
-    public void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback) {
+    public void readRecords(
+        long[] positions, int[] sizes, int[] checksums, int count, ReadCallback callback) {
       readCount += count;
       ByteBuf content = concatenateRecords(positions, count);
       environment.executors.replica.execute(() -> callback.onRead(content));

@@ -52,6 +52,9 @@ final class BatchRead implements QueueCursor.EntryVisitor {
   private final LongArrayList positions = new LongArrayList();
   private final IntArrayList sizes = new IntArrayList();
 
+  /** One for each item that is a record. */
+  private final IntArrayList checksums = new IntArrayList();
+
   private int recordCount;
   private int recordBytes;
   private int refusedRecordBytes;
@@ -119,7 +122,8 @@ final class BatchRead implements QueueCursor.EntryVisitor {
   }
 
   @Override
-  public boolean visitRecord(long offset, long position, int size, long visiblePosition) {
+  public boolean visitRecord(
+      long offset, long position, int size, int checksum, long visiblePosition) {
     if (recordBytes >= maxBytes) {
       return false;
     }
@@ -129,6 +133,7 @@ final class BatchRead implements QueueCursor.EntryVisitor {
     }
     readAhead.countAccess(position, visiblePosition > position);
     addItem(offset, position, size);
+    checksums.addInt(checksum);
     recordCount++;
     recordBytes += size;
     return true;
@@ -152,6 +157,7 @@ final class BatchRead implements QueueCursor.EntryVisitor {
     recordReader.readRecords(
         recordPositions,
         recordSizes,
+        checksums.toIntArray(),
         recordCount,
         new ReadCallback() {
           @Override

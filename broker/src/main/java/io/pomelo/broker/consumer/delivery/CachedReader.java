@@ -6,6 +6,7 @@ import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.log.CachedRange;
+import io.pomelo.storage.log.ReferenceChecksum;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -106,12 +107,13 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   }
 
   @Override
-  public boolean visitRecord(long offset, long position, int size, long visiblePosition) {
+  public boolean visitRecord(
+      long offset, long position, int size, int checksum, long visiblePosition) {
     refusedRecordBytes = size > maxRecordBytes ? size : 0;
     if (remainingBytes <= 0 || refusedRecordBytes > 0) {
       return false;
     }
-    hasMissedCache = !addRecord(offset, position, size, Objects.requireNonNull(output));
+    hasMissedCache = !addRecord(offset, position, size, checksum, Objects.requireNonNull(output));
     if (!hasMissedCache) {
       remainingBytes -= size;
       processedBytes += size + RECORD_OVERHEAD_BYTES;
@@ -120,18 +122,20 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   }
 
   /** Adds a record that has just been published, and returns false if it is not in memory. */
-  boolean addNewRecord(long offset, long position, int size, StreamOutput target) {
-    boolean isAdded = addRecord(offset, position, size, target);
+  boolean addNewRecord(long offset, long position, int size, int checksum, StreamOutput target) {
+    boolean isAdded = addRecord(offset, position, size, checksum, target);
     copiedRecordCount += isAdded ? 1 : 0;
     return isAdded;
   }
 
-  private boolean addRecord(long offset, long position, int size, StreamOutput target) {
+  private boolean addRecord(
+      long offset, long position, int size, int checksum, StreamOutput target) {
     CachedRange range =
         queueTable.getRelocations().containsRecord(position)
             ? null
             : locator.findRecord(position, size);
-    if (range == null) {
+    if (range == null
+        || !ReferenceChecksum.matchesHeader(checksum, range.buffer(), range.getIndex(position))) {
       return false;
     }
     target

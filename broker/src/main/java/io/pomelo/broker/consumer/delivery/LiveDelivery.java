@@ -15,17 +15,17 @@ final class LiveDelivery {
     this.cachedReader = cachedReader;
   }
 
-  void deliverRecord(int queueId, long offset, long position, int size, int tagHash) {
+  void deliverRecord(int queueId, long offset, long position, int size, int checksum, int tagHash) {
     long route = cursorIndex.getRoute(queueId);
     if (route == StreamRoute.NONE || !StreamRoute.belongsToQueue(route, queueId)) {
-      deliverToCursors(queueId, offset, position, size, tagHash);
+      deliverToCursors(queueId, offset, position, size, checksum, tagHash);
       return;
     }
     for (int index = 0; StreamRoute.getSlot(route, index) != StreamSlots.NO_SLOT; index++) {
       if (!tryAddRecord(
-          slots.getStream(StreamRoute.getSlot(route, index)), offset, position, size)) {
+          slots.getStream(StreamRoute.getSlot(route, index)), offset, position, size, checksum)) {
         removeRoute(queueId, offset, index);
-        deliverToCursors(queueId, offset, position, size, tagHash);
+        deliverToCursors(queueId, offset, position, size, checksum, tagHash);
         return;
       }
     }
@@ -40,7 +40,8 @@ final class LiveDelivery {
     }
   }
 
-  private void deliverToCursors(int queueId, long offset, long position, int size, int tagHash) {
+  private void deliverToCursors(
+      int queueId, long offset, long position, int size, int checksum, int tagHash) {
     StreamCursor[] cursors = cursorIndex.getCursors(queueId);
     int servedCount = 0;
     for (StreamCursor cursor : cursors) {
@@ -51,7 +52,7 @@ final class LiveDelivery {
       } else if (!cursor.isScheduled
           && cursor.getOffset() == offset
           && cursor.matchesTag(tagHash)
-          && tryAddRecord(stream, offset, position, size)) {
+          && tryAddRecord(stream, offset, position, size, checksum)) {
         cursor.setOffset(offset + 1);
         servedCount++;
       } else if (cursor.getOffset() <= offset) {
@@ -63,9 +64,10 @@ final class LiveDelivery {
     }
   }
 
-  private boolean tryAddRecord(DeliveryStream stream, long offset, long position, int size) {
+  private boolean tryAddRecord(
+      DeliveryStream stream, long offset, long position, int size, int checksum) {
     if (!stream.acceptsNewRecord(size)
-        || !cachedReader.addNewRecord(offset, position, size, stream.getOutput())) {
+        || !cachedReader.addNewRecord(offset, position, size, checksum, stream.getOutput())) {
       return false;
     }
     stream.recordNewRecord(size);

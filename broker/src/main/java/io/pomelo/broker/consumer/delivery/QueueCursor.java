@@ -11,7 +11,7 @@ sealed class QueueCursor permits StreamCursor {
   /** Receives a queue's entries in offset order. */
   interface EntryVisitor {
     /** Returns false to end the scan before this record. */
-    boolean visitRecord(long offset, long position, int size, long visiblePosition);
+    boolean visitRecord(long offset, long position, int size, int checksum, long visiblePosition);
 
     void visitGap(int queueId, long startOffset, long endOffset);
   }
@@ -85,6 +85,7 @@ sealed class QueueCursor permits StreamCursor {
           recordOffset,
           entries.getPosition(i),
           entries.getSize(i),
+          entries.getChecksum(i),
           entries.getVisiblePosition(i))) {
         return recordOffset;
       }
@@ -106,7 +107,7 @@ sealed class QueueCursor permits StreamCursor {
 
   private boolean matchesFilter(IndexEntries entries, int index) {
     return matchesTag(entries.getTagHash(index))
-        && (keyHash == KeyHash.NO_KEY || (int) keyHash == entries.getKeyHash(index));
+        && (keyHash == KeyHash.NO_KEY || (int) keyHash == entries.getLowKeyHash(index));
   }
 
   TagFilter getTagFilter() {

@@ -91,8 +91,9 @@ public final class StreamService implements AssignmentListener {
             FrameType.CLOSE_STREAM, CloseStreamRequest::decode, this::handleClose);
   }
 
-  public void onMessagePublished(int queueId, long offset, long position, int size, int tagHash) {
-    liveDelivery.deliverRecord(queueId, offset, position, size, tagHash);
+  public void onMessagePublished(
+      int queueId, long offset, long position, int size, int checksum, int tagHash) {
+    liveDelivery.deliverRecord(queueId, offset, position, size, checksum, tagHash);
   }
 
   /** Loads the queue's route into the processor's cache, and returns it. */

@@ -52,7 +52,7 @@ public final class KeyReplayScan implements QueueIndexStore.ReadCallback {
   public void onEntries(IndexEntries entries) {
     for (int index = 0; index < entries.getCount(); index++) {
       long offset = entries.getFirstOffset() + index;
-      if (offset < end.offset() && keys.contains(entries.getKeyHash(index))) {
+      if (offset < end.offset() && keys.contains(entries.getLowKeyHash(index))) {
         endRun(offset);
       }
     }
