@@ -66,7 +66,7 @@ public final class TimerService implements BrokerComponent {
             new QueueStoreContext(context.fileSystem(), context.executors(), context.directory()),
             new ScheduleContext(
                 context.log()::getFormatVersion,
-                (queueId, position) -> queueTable.findTopic(queueId, position) != null),
+                (queueId, position, _, _) -> queueTable.findTopic(queueId, position) != null),
             context.options().getTimerMemoryBytes(),
             context.options().getTimerBucketBytes(),
             checkpoint,

@@ -24,7 +24,7 @@ final class BodyPrefetcher {
 
   /** Tells whether a timer will be delivered, as far as that is known. */
   interface LiveTimerFilter {
-    boolean isLive(int targetQueueId, long position, long offset);
+    boolean isLive(EntryBatch events, int index);
   }
 
   private final Bucket bucket;
@@ -96,10 +96,7 @@ final class BodyPrefetcher {
       long position = events.getPosition(i);
       if (ScheduleEvents.getKind(events.getAttribute(i)) == ScheduleEvents.SCHEDULE
           && !bodies.containsBody(position)
-          && filter.isLive(
-              ScheduleEvents.getTargetQueueId(events.getAttribute(i)),
-              position,
-              events.getFirstOffset() + i)) {
+          && filter.isLive(events, i)) {
         missingBodies.addLong(position);
         missingBodies.addLong((long) events.getChecksum(i) << Integer.SIZE | events.getSize(i));
       }

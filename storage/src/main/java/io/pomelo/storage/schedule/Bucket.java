@@ -21,6 +21,10 @@ final class Bucket implements Encodable {
   private long lowestPosition = Long.MAX_VALUE;
   private long replayOffset;
   private long drainedAtMs;
+
+  /** The alias events among those of the pending timers. The table encodes it. */
+  private long aliasCount;
+
   private int[] countsBySecond = {};
 
   /** Assumes that each cancellation since the latest census names another live timer. */
@@ -138,6 +142,14 @@ final class Bucket implements Encodable {
     this.replayOffset = replayOffset;
   }
 
+  long getAliasCount() {
+    return aliasCount;
+  }
+
+  void addAliasCount(long count) {
+    aliasCount += count;
+  }
+
   long getDrainedAtMs() {
     return drainedAtMs;
   }
@@ -173,6 +185,7 @@ final class Bucket implements Encodable {
     lowestPosition = Long.MAX_VALUE;
     replayOffset = endOffset;
     drainedAtMs = nowMs;
+    aliasCount = 0;
     liveCount = 0;
   }
 

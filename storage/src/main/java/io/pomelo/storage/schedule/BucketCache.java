@@ -124,10 +124,13 @@ final class BucketCache {
         queues,
         bucket,
         bodies,
-        (queueId, position, offset) -> {
+        (events, index) -> {
           LoadedBucket loaded = loadedBuckets.get(bucket);
-          return isQueuePresent.test(queueId, position)
-              && (loaded == null || !loaded.getWindow().isCancelled(position, offset));
+          return isQueuePresent.testEvent(events, index)
+              && (loaded == null
+                  || !loaded
+                      .getWindow()
+                      .isCancelled(events.getPosition(index), events.getFirstOffset() + index));
         },
         nowMs);
   }

@@ -24,6 +24,9 @@ final class BucketScan {
 
     /** Receives each timer that is cancelled, or whose queue is deleted. */
     default void visitDeadTimer(EntryBatch events, int index) {}
+
+    /** Receives each alias of a live timer. */
+    default void visitAlias(EntryBatch events, int index) {}
   }
 
   /**
@@ -39,7 +42,7 @@ final class BucketScan {
 
     /** Returns a scan that reports dead timers too. */
     BucketScan scanAllTimers(Bucket bucket) {
-      return new BucketScan(this, bucket, 0, (_, _) -> true);
+      return new BucketScan(this, bucket, 0, (_, _, _, _) -> true);
     }
   }
 
@@ -56,6 +59,7 @@ final class BucketScan {
   private boolean isReading;
   private boolean hasUnvisitedEvents;
   private long offset;
+  private long latestLivePosition = -1;
   private @Nullable IOException failure;
 
   private BucketScan(
@@ -144,6 +148,10 @@ final class BucketScan {
     for (int i = 0; i < batch.getCount(); i++) {
       long attribute = batch.getAttribute(i);
       long position = batch.getPosition(i);
+      if (ScheduleEvents.getKind(attribute) == ScheduleEvents.ALIAS
+          && position == latestLivePosition) {
+        visitor.visitAlias(batch, i);
+      }
       // Not the hash function of the set, whose slots would then be filled unevenly.
       if (ScheduleEvents.getKind(attribute) != expectedKind
           || Math.floorMod(Hashing.hash(Long.reverse(position)), partitionCount) != partition) {
@@ -152,8 +160,9 @@ final class BucketScan {
       long dueMs = bucket.getStartMs() + ScheduleEvents.getRelativeDueMs(attribute);
       if (isReadingCancellations) {
         cancellations.addCancellation(position, dueMs);
-      } else if (isQueuePresent.test(ScheduleEvents.getTargetQueueId(attribute), position)
+      } else if (isQueuePresent.testEvent(batch, i)
           && !cancellations.isCancelled(position, dueMs)) {
+        latestLivePosition = position;
         visitor.visitTimer(batch, i, dueMs);
       } else {
         visitor.visitDeadTimer(batch, i);
@@ -162,6 +171,7 @@ final class BucketScan {
   }
 
   private void finishPass() {
+    latestLivePosition = -1;
     offset = startOffset;
     if (!isReadingCancellations) {
       partition++;

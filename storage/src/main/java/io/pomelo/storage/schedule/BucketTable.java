@@ -3,6 +3,7 @@ package io.pomelo.storage.schedule;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.QueueStore;
 import java.io.IOException;
@@ -56,11 +57,8 @@ final class BucketTable implements Encodable {
     }
     pendingCount = source.readLong();
     highestFiredMs = source.readLong();
-    for (Bucket bucket : Wire.readList(source, Bucket::decode)) {
-      addBucket(bucket);
-      bucket.addLiveCount(bucket.getPendingCount() - countOtherEvents(bucket));
-      bucket.requireCensus();
-    }
+    List<Bucket> buckets = Wire.readList(source, Bucket::decode);
+    buckets.forEach(this::addBucket);
     if (version == 2) {
       latestFireMs = source.readLong();
       if (source.readBoolean()) {
@@ -68,6 +66,13 @@ final class BucketTable implements Encodable {
         purgeOffset = source.readLong();
         usedQueueIds.set(replacement.getQueueId());
       }
+    }
+    if (source.isReadable()) {
+      listStoredBuckets().forEach(bucket -> bucket.addAliasCount(Wire.readVarLong(source)));
+    }
+    for (Bucket bucket : buckets) {
+      bucket.addLiveCount(bucket.getPendingCount() - countOtherEvents(bucket));
+      bucket.requireCensus();
     }
   }
 
@@ -85,6 +90,18 @@ final class BucketTable implements Encodable {
         target.writeLong(purgeOffset);
       }
     }
+    List<Bucket> buckets = listStoredBuckets();
+    if (buckets.stream().anyMatch(bucket -> bucket.getAliasCount() > 0)) {
+      buckets.forEach(bucket -> Wire.writeVarLong(target, bucket.getAliasCount()));
+    }
+  }
+
+  private List<Bucket> listStoredBuckets() {
+    List<Bucket> buckets = listAllBuckets();
+    if (replacement != null) {
+      buckets.add(replacement);
+    }
+    return buckets;
   }
 
   /** Returns the buckets, for reading. */
@@ -156,10 +173,12 @@ final class BucketTable implements Encodable {
         : bucket.getReplayOffset();
   }
 
-  /** Counts the events from that offset that are no pending timers: mostly cancellations. */
+  /**
+   * Counts the events from that offset that are no pending timers or aliases: mostly cancellations.
+   */
   long countOtherEvents(Bucket bucket) {
     long eventCount = queues.getEndOffset(bucket.getQueueId()) - getFirstPendingOffset(bucket);
-    return eventCount - bucket.getPendingCount();
+    return eventCount - bucket.getPendingCount() - bucket.getAliasCount();
   }
 
   /** Adds a timer, and returns its bucket. */
@@ -186,6 +205,11 @@ final class BucketTable implements Encodable {
     pendingCount++;
     lowestPosition = Math.min(lowestPosition, position);
     return bucket;
+  }
+
+  /** Gives the timer that was just added another id. */
+  void appendAlias(long dueMs, long position, GlobalRecordId alias) {
+    addAlias(Objects.requireNonNull(findBucket(dueMs)), dueMs, position, alias);
   }
 
   void appendCancel(long dueMs, long position) {
@@ -239,7 +263,8 @@ final class BucketTable implements Encodable {
     for (int i = 0; i < events.getCount(); i++) {
       long dueMs = source.getStartMs() + ScheduleEvents.getRelativeDueMs(events.getAttribute(i));
       Bucket part = layout.findPart(source, dueMs);
-      if (part == null && ScheduleEvents.getKind(events.getAttribute(i)) != ScheduleEvents.CANCEL) {
+      if (part == null
+          && ScheduleEvents.getKind(events.getAttribute(i)) == ScheduleEvents.SCHEDULE) {
         long majorityTimeMs = context.isVersion3() ? latestFireMs : 0;
         part = addBucket(createBucket(layout.choosePartRange(source, dueMs, majorityTimeMs)));
       }
@@ -347,6 +372,8 @@ final class BucketTable implements Encodable {
     long attribute = events.getAttribute(index);
     if (ScheduleEvents.getKind(attribute) == ScheduleEvents.CANCEL) {
       addCancellation(target, dueMs, events.getPosition(index));
+    } else if (ScheduleEvents.getKind(attribute) == ScheduleEvents.ALIAS) {
+      addAlias(target, dueMs, events.getPosition(index), ScheduleEvents.getAlias(events, index));
     } else {
       addTimer(
           target,
@@ -374,13 +401,21 @@ final class BucketTable implements Encodable {
       pendingFirableBuckets.addBucket(bucket);
     }
     bucket.addTimer(dueMs, position);
-    if (!context.isQueuePresent().test(targetQueueId, position)) {
+    if (!context.isQueuePresent().test(targetQueueId, position, checksum, keyHash)) {
       bucket.addLiveCount(-1);
     }
     long attribute =
         ScheduleEvents.encodeAttribute(
             ScheduleEvents.SCHEDULE, bucket.toRelativeMs(dueMs), targetQueueId);
     queues.appendEntry(bucket.getQueueId(), position, size, checksum, tagHash, keyHash, attribute);
+  }
+
+  private void addAlias(Bucket bucket, long dueMs, long position, GlobalRecordId alias) {
+    long attribute =
+        ScheduleEvents.encodeAttribute(ScheduleEvents.ALIAS, bucket.toRelativeMs(dueMs), 0);
+    queues.appendEntry(
+        bucket.getQueueId(), position, alias.groupId(), 0, 0, alias.recordId(), attribute);
+    bucket.addAliasCount(1);
   }
 
   private void addCancellation(@Nullable Bucket bucket, long dueMs, long position) {
@@ -394,8 +429,7 @@ final class BucketTable implements Encodable {
   }
 
   private Bucket createBucket(BucketLayout.Range range) {
-    int queueId = usedQueueIds.nextClearBit(0);
-    usedQueueIds.set(queueId);
+    int queueId = allocateQueueId();
     int widthMs = Math.toIntExact(range.endMs() - range.startMs());
     return new Bucket(
         range.kind(), range.startMs(), widthMs, queueId, queues.getEndOffset(queueId));
@@ -427,7 +461,21 @@ final class BucketTable implements Encodable {
   }
 
   private void releaseQueue(Bucket bucket) {
-    queues.clearQueue(bucket.getQueueId());
-    usedQueueIds.clear(bucket.getQueueId());
+    releaseQueueId(bucket.getQueueId());
+  }
+
+  int allocateQueueId() {
+    int queueId = usedQueueIds.nextClearBit(0);
+    reserveQueueId(queueId);
+    return queueId;
+  }
+
+  void reserveQueueId(int queueId) {
+    usedQueueIds.set(queueId);
+  }
+
+  void releaseQueueId(int queueId) {
+    queues.clearQueue(queueId);
+    usedQueueIds.clear(queueId);
   }
 }

@@ -112,7 +112,11 @@ final class BucketWindow {
     while (count < maxCount && timers.findHead() && startMs + timers.getHeadDueMs() <= throughMs) {
       EntryBatch page = timers.getHeadPage();
       int index = timers.getHeadIndex();
-      if (!isCancelled(page.getPosition(index), getHeadOffset())) {
+      if (!isCancelled(page.getPosition(index), getHeadOffset())
+          && sink.acceptTimer(
+              (int) page.getAttribute(index),
+              page.getPosition(index),
+              startMs + timers.getHeadDueMs())) {
         publishedCount++;
         sink.publishMessage(
             (int) page.getAttribute(index),
@@ -142,7 +146,7 @@ final class BucketWindow {
         case ScheduleEvents.SCHEDULE -> addTimer(relativeDueMs, events, i);
         case ScheduleEvents.CANCEL -> addCancellation(events.getPosition(i));
         case ScheduleEvents.FIRE -> removeFiredTimers(relativeDueMs, events.getPosition(i));
-        default -> throw new IllegalStateException("unknown schedule event kind " + kind);
+        default -> {} // An alias does not affect firing.
       }
     }
   }

@@ -103,7 +103,7 @@ public final class OrphanSweep {
     return 1;
   }
 
-  /** A sealed queue is deleted while its topic lives on, so these retries need their outcome. */
+  /** A queue moves away while its topic lives on, so these retries need their outcome. */
   private static boolean mayHaveCancellationRetries(Bucket bucket, long wallTimeMs) {
     long firingMs = bucket.isDrained() ? bucket.getDrainedAtMs() : bucket.getStartMs();
     return Math.abs(wallTimeMs - firingMs) <= DrainedBuckets.MIN_HISTORY_MS;
@@ -140,9 +140,7 @@ public final class OrphanSweep {
       long attribute = events.getAttribute(i);
       int kind = ScheduleEvents.getKind(attribute);
       hasCancellation |= kind == ScheduleEvents.CANCEL;
-      if (kind == ScheduleEvents.SCHEDULE
-          && isQueuePresent.test(
-              ScheduleEvents.getTargetQueueId(attribute), events.getPosition(i))) {
+      if (kind == ScheduleEvents.SCHEDULE && isQueuePresent.testEvent(events, i)) {
         finishBucket();
         return;
       }

@@ -1,11 +1,17 @@
 package io.pomelo.storage.schedule;
 
+import io.pomelo.protocol.record.GlobalRecordId;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Asks for the outcome of a timer whose cancellation has been applied.
+ * Asks for the timers in the bucket of {@code dueMs} that have {@code position} or {@code alias}.
  *
- * @param needsScan whether the timer's existence is verified even before its due time
+ * @param position negative if only the alias is known
  */
 record OutcomeQuery(
-    long position, long dueMs, boolean needsScan, Consumer<CancelOutcome> callback) {}
+    long position,
+    @Nullable GlobalRecordId alias,
+    long dueMs,
+    Consumer<List<TimerHistory>> callback) {}

@@ -29,9 +29,7 @@ final class OutcomeResolver {
   void submitQuery(OutcomeQuery query) {
     Bucket bucket = table.findBucket(query.dueMs());
     if (bucket == null) {
-      query.callback().accept(CancelOutcome.NOT_FOUND);
-    } else if (!query.needsScan() && query.dueMs() > table.getHighestFiredMs()) {
-      query.callback().accept(CancelOutcome.CANCELLED);
+      query.callback().accept(List.of());
     } else {
       // A split can divide a bucket's queries before their scan starts.
       long secondStartMs =
@@ -46,12 +44,26 @@ final class OutcomeResolver {
       Map.Entry<Long, List<OutcomeQuery>> waiting = waitingQueriesBySecond.pollFirstEntry();
       Bucket bucket = table.findBucket(waiting.getKey());
       if (bucket == null) {
-        waiting.getValue().forEach(query -> query.callback().accept(CancelOutcome.NOT_FOUND));
+        waiting.getValue().forEach(query -> query.callback().accept(List.of()));
       } else {
+        if (bucket.needsSplit()) {
+          takeQueries(bucket, waiting.getValue());
+        }
         scans.add(new OutcomeScan(queues, bucket, waiting.getValue()));
       }
     }
     scans.removeIf(scan -> scan.tryFinish(this::submitQuery));
+  }
+
+  /** Lets one scan of a large bucket answer the queries of all its seconds. */
+  private void takeQueries(Bucket bucket, List<OutcomeQuery> target) {
+    waitingQueriesBySecond
+        .entrySet()
+        .removeIf(
+            waiting ->
+                waiting.getKey() >= bucket.getStartMs()
+                    && waiting.getKey() < bucket.getEndMs()
+                    && target.addAll(waiting.getValue()));
   }
 
   private boolean canStartScan() {

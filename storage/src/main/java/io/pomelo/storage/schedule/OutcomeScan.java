@@ -1,42 +1,42 @@
 package io.pomelo.storage.schedule;
 
+import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.QueueStore;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.function.Consumer;
-import org.agrona.collections.Long2LongHashMap;
+import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
 
 /**
  * Replays the history of one bucket to learn whether some of its timers fired or were cancelled.
  */
 final class OutcomeScan {
-  private record Timer(int relativeDueMs, long offset, long position) {}
-
   private final List<OutcomeQuery> queries;
   private final EventReader reader;
   private final long endOffset;
+  private final long bucketStartMs;
   private final LongHashSet queriedPositions = new LongHashSet();
 
-  /** The due second of each scheduled timer; see {@link CancellationSet}. */
-  private final Long2LongHashMap secondsByPosition = new Long2LongHashMap(Long.MIN_VALUE);
+  /** A timer that is imported more than once has one copy for each time. */
+  private final Map<GlobalRecordId, List<TimerReplay.Entry>> entriesByAlias = new HashMap<>();
 
-  private final long bucketStartMs;
+  private final TimerReplay replay = new TimerReplay();
 
-  /** The first cancellation or firing after a timer's scheduling decides its outcome. */
-  private final Map<Long, CancelOutcome> outcomes = new HashMap<>();
-
-  private final PriorityQueue<Timer> unfiredTimers =
-      new PriorityQueue<>(
-          Comparator.comparingInt(Timer::relativeDueMs).thenComparingLong(Timer::offset));
+  /** The latest SCHEDULE event, to which the aliases after it belong. */
+  private final EntryBatch latestTimer = new EntryBatch(1);
 
   OutcomeScan(QueueStore queues, Bucket bucket, List<OutcomeQuery> queries) {
     this.queries = queries;
-    queries.forEach(query -> queriedPositions.add(query.position()));
+    for (OutcomeQuery query : queries) {
+      queriedPositions.add(query.position());
+      if (query.alias() != null) {
+        entriesByAlias.put(query.alias(), new ArrayList<>());
+      }
+    }
     bucketStartMs = bucket.getStartMs();
     int queueId = bucket.getQueueId();
     reader = new EventReader(queues, queueId, queues.getStartOffset(queueId), this::replayEvents);
@@ -53,9 +53,7 @@ final class OutcomeScan {
    */
   boolean tryFinish(Consumer<OutcomeQuery> retryHandler) {
     if (reader.readUntil(endOffset)) {
-      for (OutcomeQuery query : queries) {
-        query.callback().accept(outcomes.getOrDefault(query.position(), CancelOutcome.NOT_FOUND));
-      }
+      queries.forEach(query -> query.callback().accept(listMatches(query)));
       return true;
     }
     if (reader.hasLostEvents()) {
@@ -65,34 +63,36 @@ final class OutcomeScan {
     return false;
   }
 
+  private List<TimerHistory> listMatches(OutcomeQuery query) {
+    return Stream.concat(
+            Stream.ofNullable(replay.findEntry(query.position())),
+            entriesByAlias.getOrDefault(query.alias(), List.of()).stream())
+        .map(TimerReplay.Entry::toHistory)
+        .toList();
+  }
+
   private void replayEvents(EntryBatch events) {
     for (int i = 0; i < events.getCount(); i++) {
       int kind = ScheduleEvents.getKind(events.getAttribute(i));
-      int relativeDueMs = ScheduleEvents.getRelativeDueMs(events.getAttribute(i));
-      long position = events.getPosition(i);
-      if (kind == ScheduleEvents.FIRE) {
-        recordFiredTimers(relativeDueMs, /* lastOffset= */ position);
-      } else if (kind == ScheduleEvents.SCHEDULE && queriedPositions.contains(position)) {
-        secondsByPosition.put(position, getSecondMs(relativeDueMs));
-        unfiredTimers.add(new Timer(relativeDueMs, events.getFirstOffset() + i, position));
-      } else if (kind == ScheduleEvents.CANCEL
-          && secondsByPosition.get(position) == getSecondMs(relativeDueMs)) {
-        outcomes.putIfAbsent(position, CancelOutcome.CANCELLED);
+      if (kind == ScheduleEvents.SCHEDULE) {
+        latestTimer.reset(events.getFirstOffset() + i);
+        latestTimer.addEntry(events, i);
+        if (queriedPositions.contains(events.getPosition(i))) {
+          selectLatestTimer();
+        }
+      } else if (kind != ScheduleEvents.ALIAS) {
+        replay.replayEvent(bucketStartMs, events, i);
+      } else if (!entriesByAlias.isEmpty()) {
+        List<TimerReplay.Entry> entries = entriesByAlias.get(ScheduleEvents.getAlias(events, i));
+        if (entries != null && latestTimer.getPosition(0) == events.getPosition(i)) {
+          entries.add(selectLatestTimer());
+        }
       }
     }
   }
 
-  private long getSecondMs(int relativeDueMs) {
-    return BucketKind.FINE.alignTime(bucketStartMs + relativeDueMs);
-  }
-
-  private void recordFiredTimers(int lastRelativeDueMs, long lastOffset) {
-    for (Timer timer = unfiredTimers.peek();
-        timer != null
-            && ScheduleEvents.isFired(
-                timer.relativeDueMs(), timer.offset(), lastRelativeDueMs, lastOffset);
-        timer = unfiredTimers.peek()) {
-      outcomes.putIfAbsent(unfiredTimers.remove().position(), CancelOutcome.ALREADY_FIRED);
-    }
+  private TimerReplay.Entry selectLatestTimer() {
+    return replay.selectTimer(
+        StoredTimer.ofEvent(bucketStartMs, latestTimer, 0), latestTimer.getFirstOffset());
   }
 }

@@ -1,5 +1,8 @@
 package io.pomelo.storage.schedule;
 
+import io.pomelo.protocol.record.GlobalRecordId;
+import io.pomelo.storage.queue.EntryBatch;
+
 /** Packs an event's kind, due time and target queue into the attribute of a queue entry. */
 final class ScheduleEvents {
   /** The entry references a delayed message. */
@@ -13,6 +16,12 @@ final class ScheduleEvents {
    * earlier SCHEDULE event up to that pair has been published or, if cancelled, dropped.
    */
   static final int FIRE = 2;
+
+  /**
+   * Follows the SCHEDULE event of an imported timer, and has its position. The entry's size and key
+   * hash are a broker group and the record id under which that group has stored the timer.
+   */
+  static final int ALIAS = 3;
 
   private static final int KIND_SHIFT = 56;
   private static final int KIND_MASK = 3;
@@ -49,5 +58,9 @@ final class ScheduleEvents {
 
   static int getTargetQueueId(long attribute) {
     return (int) attribute;
+  }
+
+  static GlobalRecordId getAlias(EntryBatch events, int index) {
+    return new GlobalRecordId(events.getSize(index), events.getStoredKeyHash(index));
   }
 }

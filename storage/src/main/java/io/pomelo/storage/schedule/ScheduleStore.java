@@ -3,6 +3,8 @@ package io.pomelo.storage.schedule;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.inspection.TimerCount;
+import io.pomelo.protocol.move.TimerCursor;
+import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
@@ -18,6 +20,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The pending timers of a replica. Memory grows with the timers of the next few seconds, and not
@@ -47,6 +50,7 @@ public final class ScheduleStore {
   private final OutcomeResolver outcomeResolver;
   private final ScheduleContext context;
   private final BucketRewriter rewriter;
+  private final TimerJournals journals;
   private final BucketScan.Factory scans;
 
   private ScheduleStore(
@@ -54,7 +58,8 @@ public final class ScheduleStore {
       ScheduleContext context,
       TimerBodyStore bodies,
       long maxTimerCount,
-      long maxBucketBytes) {
+      long maxBucketBytes,
+      Checkpoint checkpoint) {
     this.queues = queues;
     this.context = context;
     this.bodies = bodies;
@@ -62,6 +67,7 @@ public final class ScheduleStore {
     cache =
         new BucketCache(
             queues, table, bodies, context.isQueuePresent(), maxTimerCount, maxBucketBytes);
+    journals = new TimerJournals(queues, table, checkpoint);
     outcomeResolver = new OutcomeResolver(queues, table);
     rewriter = new BucketRewriter(queues, table, bodies);
     scans = new BucketScan.Factory(queues, table, context.isQueuePresent(), maxTimerCount);
@@ -90,7 +96,8 @@ public final class ScheduleStore {
     // The cache must hold all buckets of one command, or that command could wait forever.
     long maxTimerCount =
         Math.max(MAX_FIRE_COUNT, (memoryBudgetBytes - tailBytes) / LOADED_TIMER_BYTES);
-    ScheduleStore store = new ScheduleStore(queues, context, bodies, maxTimerCount, maxBucketBytes);
+    ScheduleStore store =
+        new ScheduleStore(queues, context, bodies, maxTimerCount, maxBucketBytes, checkpoint);
     ByteBuf section = checkpoint.getSection(BUCKET_SECTION);
     if (section != null) {
       store.table.restoreState(section);
@@ -149,7 +156,8 @@ public final class ScheduleStore {
 
   /** Starts a search that changes no state. {@code listener} may run before this call returns. */
   public void searchTimers(TimerQuery query, TimerQuery.Listener listener) {
-    new TimerSearch(queues, table, query, listener).searchFrom(query.fromMs());
+    new TimerSearch(queues, table, context.isQueuePresent(), query, listener)
+        .searchFrom(query.fromMs());
   }
 
   /** Returns the first {@code maxCount} buckets with live timers that overlap a time range. */
@@ -241,6 +249,7 @@ public final class ScheduleStore {
     Bucket bucket =
         table.appendSchedule(
             dueMs, commandTimestampMs, queueId, position, size, checksum, tagHash, keyHash);
+    journals.appendTimer(dueMs, queueId, position, size, checksum, keyHash);
     // A timer that is already due would take a page that no other record shares.
     if (dueMs > commandTimestampMs && bucket.getKind() != BucketKind.OVERDUE) {
       bodies.copyBody(
@@ -255,6 +264,12 @@ public final class ScheduleStore {
   /** Keeps a timer from firing if it is pending, and has no effect otherwise. It reads nothing. */
   public void cancelTimer(long deliverAtMs, long position) {
     table.appendCancel(toDueMs(deliverAtMs), position);
+    journals.appendCancellation(toDueMs(deliverAtMs), position);
+  }
+
+  /** Lets {@link #findTimers} find the timer that was just scheduled by another group's id. */
+  public void addAlias(long deliverAtMs, long position, GlobalRecordId alias) {
+    table.appendAlias(toDueMs(deliverAtMs), position, alias);
   }
 
   /**
@@ -263,14 +278,90 @@ public final class ScheduleStore {
    * a later {@link #advanceReads}.
    */
   public void resolveOutcome(long deliverAtMs, long position, Consumer<CancelOutcome> callback) {
-    outcomeResolver.submitQuery(
-        new OutcomeQuery(position, toDueMs(deliverAtMs), /* needsScan= */ false, callback));
+    long dueMs = toDueMs(deliverAtMs);
+    if (dueMs > table.getHighestFiredMs() && table.findBucket(dueMs) != null) {
+      callback.accept(CancelOutcome.CANCELLED);
+    } else {
+      scanOutcome(deliverAtMs, position, callback);
+    }
   }
 
   /** Like {@link #resolveOutcome}, but always verifies the timer by reading its bucket's events. */
   public void scanOutcome(long deliverAtMs, long position, Consumer<CancelOutcome> callback) {
     outcomeResolver.submitQuery(
-        new OutcomeQuery(position, toDueMs(deliverAtMs), /* needsScan= */ true, callback));
+        new OutcomeQuery(
+            position, null, toDueMs(deliverAtMs), found -> callback.accept(toOutcome(found))));
+  }
+
+  private static CancelOutcome toOutcome(List<TimerHistory> found) {
+    return switch (found.isEmpty() ? TimerHistory.State.PENDING : found.getFirst().state()) {
+      case CANCELLED -> CancelOutcome.CANCELLED;
+      case FIRED -> CancelOutcome.ALREADY_FIRED;
+      // The cancellation has named another due second.
+      case PENDING -> CancelOutcome.NOT_FOUND;
+    };
+  }
+
+  /**
+   * Reports the timers of a due second that have {@code position} or {@code alias}, whether or not
+   * their queue exists. {@code callback} runs at once or in a later {@link #advanceReads}.
+   */
+  public void findTimers(
+      long deliverAtMs,
+      long position,
+      GlobalRecordId alias,
+      Consumer<List<TimerHistory>> callback) {
+    long dueMs = toDueMs(deliverAtMs);
+    outcomeResolver.submitQuery(
+        new OutcomeQuery(
+            position,
+            alias,
+            dueMs,
+            found ->
+                callback.accept(
+                    found.stream()
+                        .filter(history -> history.timer().isDueInSecondOf(dueMs))
+                        .toList())));
+  }
+
+  public TimerJournals getJournals() {
+    return journals;
+  }
+
+  /**
+   * Starts a scan of the pending timers that are due from {@code minDueMs} through {@code
+   * maxDueMs}.
+   */
+  public CopyScan scanBuckets(
+      TimerCursor cursor,
+      long minDueMs,
+      long maxDueMs,
+      Predicate<StoredTimer> filter,
+      int maxCount) {
+    return new BucketCopyScan(queues, table, cursor, minDueMs, maxDueMs, filter, maxCount);
+  }
+
+  /** Starts a scan of a journal. {@code filter} selects its timers, but not its cancellations. */
+  public CopyScan scanJournal(
+      int journalId, TimerCursor cursor, Predicate<StoredTimer> filter, int maxCount) {
+    return new JournalCopyScan(queues, journalId, cursor, filter, maxCount);
+  }
+
+  /** Returns the replicated highest due time that firing has reached, or -1. */
+  public long getHighestFiredMs() {
+    return table.getHighestFiredMs();
+  }
+
+  /** Returns whether a timer that is due by {@code dueMs} may be pending. It is replicated. */
+  public boolean hasPendingBucketBy(long dueMs) {
+    Bucket first = table.getLayout().findPendingBucketFrom(0);
+    return first != null && first.getStartMs() <= dueMs;
+  }
+
+  /** Returns whether the split of the bucket at {@code startMs} has begun. */
+  public boolean isSplitting(long startMs) {
+    Bucket bucket = table.findBucket(startMs);
+    return bucket != null && bucket.needsSplit() && !table.isPurgeable(bucket);
   }
 
   /**
@@ -398,6 +489,7 @@ public final class ScheduleStore {
   public void captureCheckpoint(CheckpointBuilder builder) {
     bodies.captureCheckpoint(builder);
     queues.captureCheckpoint(builder);
+    journals.captureCheckpoint(builder);
     ByteBuf section = Unpooled.buffer();
     table.encode(section);
     builder.addSection(BUCKET_SECTION, section);

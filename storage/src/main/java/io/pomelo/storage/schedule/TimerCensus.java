@@ -30,19 +30,32 @@ public final class TimerCensus {
   private static final long PURGE_DELAY_MS = 10_000;
 
   /** The scan of one bucket, and its result. */
-  private static final class Count {
+  private static final class Count implements BucketScan.Visitor {
     final BucketScan scan;
     final long previousLiveCount;
 
     /** By offset from the start of the scan. */
     final BitSet liveEvents = new BitSet();
 
+    long liveCount;
+
     Count(BucketScan scan) {
       this.scan = scan;
       previousLiveCount = scan.getBucket().beginCensus();
     }
 
-    void addTimer(EntryBatch events, int index) {
+    @Override
+    public void visitTimer(EntryBatch events, int index, long dueMs) {
+      liveCount++;
+      keepEvent(events, index);
+    }
+
+    @Override
+    public void visitAlias(EntryBatch events, int index) {
+      keepEvent(events, index);
+    }
+
+    private void keepEvent(EntryBatch events, int index) {
       liveEvents.set(Math.toIntExact(events.getFirstOffset() + index - scan.getStartOffset()));
     }
   }
@@ -157,7 +170,7 @@ public final class TimerCensus {
     Bucket bucket = count.scan.getBucket();
     ScanStatus status;
     try {
-      status = count.scan.advanceScan((events, index, _) -> count.addTimer(events, index));
+      status = count.scan.advanceScan(count);
     } catch (IOException e) {
       LOGGER.debug("Counting the timers from {} is postponed", bucket.getStartMs(), e);
       bucket.requireCensus();
@@ -167,7 +180,7 @@ public final class TimerCensus {
     if (status == ScanStatus.COMPLETE) {
       runningCount = null;
       if (isCountable(bucket)) {
-        bucket.addLiveCount(count.liveEvents.cardinality() - count.previousLiveCount);
+        bucket.addLiveCount(count.liveCount - count.previousLiveCount);
         planPurge(count, monotonicMs, wallTimeMs);
       }
     }

@@ -24,6 +24,7 @@ final class TimerSearch {
 
   private final QueueStore queues;
   private final BucketTable table;
+  private final TargetFilter isQueuePresent;
   private final TimerQuery query;
   private final TimerQuery.Listener listener;
 
@@ -39,9 +40,14 @@ final class TimerSearch {
   private long endPosition;
 
   TimerSearch(
-      QueueStore queues, BucketTable table, TimerQuery query, TimerQuery.Listener listener) {
+      QueueStore queues,
+      BucketTable table,
+      TargetFilter isQueuePresent,
+      TimerQuery query,
+      TimerQuery.Listener listener) {
     this.queues = queues;
     this.table = table;
+    this.isQueuePresent = isQueuePresent;
     this.query = query;
     this.listener = listener;
     endMs = query.toMs();
@@ -100,7 +106,9 @@ final class TimerSearch {
         removeFiredMatches(bucket, dueMs, /* lastOffset= */ position);
       } else if (kind == ScheduleEvents.CANCEL) {
         markCancelled(dueMs, position);
-      } else if (isInRange(dueMs, position)
+      } else if (kind == ScheduleEvents.SCHEDULE
+          && isInRange(dueMs, position)
+          && isQueuePresent.testEvent(events, i)
           && query
               .filter()
               .matchesTimer(

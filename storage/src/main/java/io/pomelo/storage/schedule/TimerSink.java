@@ -8,4 +8,9 @@ package io.pomelo.storage.schedule;
 public interface TimerSink {
   void publishMessage(
       int queueId, long position, int size, int checksum, int tagHash, long keyHash);
+
+  /** Returns false to drop a timer that is not cancelled, instead of publishing it. */
+  default boolean acceptTimer(int queueId, long position, long dueMs) {
+    return true;
+  }
 }

@@ -38,7 +38,8 @@ class LoadedBucketTest {
         QueueStore.open(
             context, QueueKind.SCHEDULE, 64 << 20, Checkpoint.EMPTY, () -> FormatVersion.CURRENT);
     table =
-        new BucketTable(queues, new ScheduleContext(() -> FormatVersion.CURRENT, (_, _) -> true));
+        new BucketTable(
+            queues, new ScheduleContext(() -> FormatVersion.CURRENT, (_, _, _, _) -> true));
   }
 
   @Test

@@ -69,7 +69,7 @@ final class PurgeCrashTest {
           ScheduleStore.open(
               environment.getContext(),
               new ScheduleContext(
-                  () -> FormatVersion.V2, (queueId, _) -> queueId != DELETED_QUEUE_ID),
+                  () -> FormatVersion.V2, (queueId, _, _, _) -> queueId != DELETED_QUEUE_ID),
               8 * memoryBudgetBytes,
               LoadedBucket.MIN_BYTES,
               checkpoint,

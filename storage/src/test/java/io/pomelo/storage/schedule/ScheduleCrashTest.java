@@ -86,7 +86,7 @@ final class ScheduleCrashTest {
       store =
           ScheduleStore.open(
               environment.getContext(),
-              new ScheduleContext(() -> formatVersion, (_, _) -> true),
+              new ScheduleContext(() -> formatVersion, (_, _, _, _) -> true),
               4 * memoryBudgetBytes,
               LoadedBucket.MIN_BYTES,
               checkpoint,

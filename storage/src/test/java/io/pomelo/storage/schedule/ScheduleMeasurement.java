@@ -42,7 +42,7 @@ final class ScheduleMeasurement {
     store =
         ScheduleStore.open(
             environment.getContext(),
-            new ScheduleContext(() -> FormatVersion.CURRENT, (_, _) -> true),
+            new ScheduleContext(() -> FormatVersion.CURRENT, (_, _, _, _) -> true),
             budgetBytes,
             Long.MAX_VALUE,
             Checkpoint.EMPTY,
@@ -95,7 +95,7 @@ final class ScheduleMeasurement {
     store =
         ScheduleStore.open(
             environment.getContext(),
-            new ScheduleContext(() -> FormatVersion.CURRENT, (_, _) -> true),
+            new ScheduleContext(() -> FormatVersion.CURRENT, (_, _, _, _) -> true),
             budgetBytes,
             Long.MAX_VALUE,
             checkpoint,

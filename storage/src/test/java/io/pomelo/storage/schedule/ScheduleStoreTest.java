@@ -322,7 +322,8 @@ final class ScheduleStoreTest {
     store =
         ScheduleStore.open(
             environment.getContext(),
-            new ScheduleContext(() -> formatVersion, (queueId, _) -> queueId != deletedQueueId),
+            new ScheduleContext(
+                () -> formatVersion, (queueId, _, _, _) -> queueId != deletedQueueId),
             1 << 20,
             LoadedBucket.MIN_BYTES,
             checkpoint,
