@@ -185,7 +185,10 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
         inheritance.getInheritedVersion(),
         finishedQueueIds,
         waits,
-        context.memory().getBudgetBytes());
+        context.memory().getBudgetBytes(),
+        context.log().getFormatVersion(),
+        List.of(),
+        0);
   }
 
   @Override

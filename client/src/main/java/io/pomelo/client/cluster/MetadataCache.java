@@ -182,6 +182,14 @@ public final class MetadataCache {
                 }));
   }
 
+  /**
+   * Applies a pending move that a broker has reported as handed over. It has no effect if the copy
+   * lacks the move; {@link #refreshFrom} that broker then has the same result.
+   */
+  public void applyMove(long moveId) {
+    copy.applyMove(moveId);
+  }
+
   private void applyUpdate(CoveringUpdate response) {
     Topology previous = getMetadata().getTopology();
     copy.applyUpdate(response);

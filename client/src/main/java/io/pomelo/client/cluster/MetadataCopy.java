@@ -84,10 +84,19 @@ final class MetadataCopy {
       ClusterMetadata image = ClusterMetadata.EMPTY_FOR_CLIENT.applyUpdate(update);
       int imageCoverage = TopicSelection.isPartialImage(update) ? response.coverage() : ALL_TOPICS;
       if (imageCoverage >= coverage) {
-        metadata = image;
+        metadata = image.applyMoves(metadata.getAppliedMoveIds());
         coverage = imageCoverage;
       }
     }
+    // A decision of an older version may have been discarded by a restore.
+    if (update.version() == metadata.getVersion()
+        && update.clusterId().equals(metadata.getClusterId())) {
+      metadata = metadata.applyMoves(update.handedOverMoveIds());
+    }
+  }
+
+  void applyMove(long moveId) {
+    metadata = metadata.applyMove(moveId);
   }
 
   private Call<CoveringUpdate> createCall(

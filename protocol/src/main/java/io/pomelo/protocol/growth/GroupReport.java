@@ -2,8 +2,10 @@ package io.pomelo.protocol.growth;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.memory.MemoryUse;
+import io.pomelo.protocol.move.MoveReport;
 import java.util.List;
 
 /**
@@ -16,16 +18,22 @@ import java.util.List;
  * @param memoryBudgetBytes the smallest in the group, or {@link MemoryUse#UNKNOWN_BUDGET}; a group
  *     that knows it also supports every {@linkplain io.pomelo.protocol.metadata.QueueIds
  *     generation}
+ * @param formatVersion that of the group's log; 1 from a release before 0.4.0
+ * @param givenUpQueueCount the queues that have moved away, and whose history the group still holds
  */
 public record GroupReport(
     int groupId,
     long inheritedVersion,
     List<Integer> finishedQueueIds,
     List<GrowthWait> waits,
-    long memoryBudgetBytes)
+    long memoryBudgetBytes,
+    int formatVersion,
+    List<MoveReport> moves,
+    int givenUpQueueCount)
     implements Encodable {
   public static final int MAX_FINISHED_RANGES = 4096;
   public static final int MAX_WAITS = 32;
+  public static final int MAX_MOVES = 4096;
 
   public static GroupReport decode(ByteBuf source) {
     return new GroupReport(
@@ -33,7 +41,10 @@ public record GroupReport(
         source.readLong(),
         Wire.readList(source, MAX_FINISHED_RANGES, Wire::readVarInt),
         Wire.readList(source, MAX_WAITS, GrowthWait::decode),
-        source.isReadable() ? source.readLong() : MemoryUse.UNKNOWN_BUDGET);
+        source.isReadable() ? source.readLong() : MemoryUse.UNKNOWN_BUDGET,
+        FormatVersion.readOptional(source),
+        source.isReadable() ? Wire.readList(source, MAX_MOVES, MoveReport::decode) : List.of(),
+        source.isReadable() ? Wire.readVarInt(source) : 0);
   }
 
   @Override
@@ -41,6 +52,7 @@ public record GroupReport(
     Wire.writeVarInt(target, groupId);
     Wire.writeList(target.writeLong(inheritedVersion), finishedQueueIds, Wire::writeVarInt);
     Wire.writeList(target, waits);
-    target.writeLong(memoryBudgetBytes);
+    Wire.writeList(target.writeLong(memoryBudgetBytes).writeByte(formatVersion), moves);
+    Wire.writeVarInt(target, givenUpQueueCount);
   }
 }

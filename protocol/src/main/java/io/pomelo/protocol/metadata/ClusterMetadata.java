@@ -12,9 +12,11 @@ import io.pomelo.protocol.security.StoredCredential;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each topic records the version of its last change, and the newest deletions leave tombstones,
  * so any copy can compute a delta for an older copy.
+ *
+ * <p>A copy can {@linkplain #applyMove apply a pending move} before the controller publishes its
+ * handover. It keeps its version, and the updates that it sends describe the published state.
  */
 public final class ClusterMetadata implements Encodable {
   /** Version 0: the state before any metadata is known. It accepts an image of any cluster. */
@@ -46,6 +51,12 @@ public final class ClusterMetadata implements Encodable {
   private final TopicTable topics;
   private final @Nullable UnconfirmedSeal unconfirmedSeal;
   private final TopicAttributes attributes;
+  private final ShardTable shards;
+
+  /** Null unless this copy has applied pending moves. */
+  private final @Nullable AppliedMoves appliedMoves;
+
+  private record AppliedMoves(ClusterMetadata published, List<Long> moveIds) {}
 
   private ClusterMetadata(
       UUID clusterId,
@@ -56,7 +67,9 @@ public final class ClusterMetadata implements Encodable {
       List<TopicTombstone> tombstones,
       TopicTable topics,
       @Nullable UnconfirmedSeal unconfirmedSeal,
-      TopicAttributes attributes) {
+      TopicAttributes attributes,
+      ShardTable shards,
+      @Nullable AppliedMoves appliedMoves) {
     int excessCount = Math.max(0, tombstones.size() - MAX_TOMBSTONES);
     this.clusterId = clusterId;
     this.version = version;
@@ -68,6 +81,8 @@ public final class ClusterMetadata implements Encodable {
     this.topics = topics;
     this.unconfirmedSeal = unconfirmedSeal;
     this.attributes = attributes;
+    this.shards = shards;
+    this.appliedMoves = appliedMoves;
   }
 
   private static ClusterMetadata createEmpty(TopicTable topics) {
@@ -80,7 +95,9 @@ public final class ClusterMetadata implements Encodable {
         List.of(),
         topics,
         null,
-        TopicAttributes.EMPTY);
+        TopicAttributes.EMPTY,
+        ShardTable.EMPTY,
+        null);
   }
 
   /** Returns version 1: no topics, and the routing hashes divided equally among the groups. */
@@ -96,14 +113,20 @@ public final class ClusterMetadata implements Encodable {
         List.of(),
         DecodedTopicTable.EMPTY,
         null,
-        TopicAttributes.EMPTY);
+        TopicAttributes.EMPTY,
+        ShardTable.EMPTY,
+        null);
   }
 
   public static ClusterMetadata decode(ByteBuf source) {
-    return EMPTY.applyUpdate(MetadataUpdate.decode(source));
+    MetadataUpdate image = MetadataUpdate.decode(source);
+    return EMPTY.applyUpdate(image).applyMoves(image.handedOverMoveIds());
   }
 
-  /** Writes a full image. Equal versions of one cluster have the same topics in the same order. */
+  /**
+   * Writes a full image, with the applied moves. Equal versions of one cluster have the same topics
+   * in the same order.
+   */
   @Override
   public void encode(ByteBuf target) {
     getUpdateSince(0).encode(target);
@@ -132,6 +155,55 @@ public final class ClusterMetadata implements Encodable {
 
   public TopicAttributes getAttributes() {
     return attributes;
+  }
+
+  public ShardTable getShards() {
+    return shards;
+  }
+
+  /** Returns this version as the controller has published it, without {@link #applyMove}. */
+  public ClusterMetadata getPublished() {
+    return appliedMoves == null ? this : appliedMoves.published();
+  }
+
+  /** Returns the moves that this copy has applied, and whose handover is not yet published. */
+  public List<Long> getAppliedMoveIds() {
+    return appliedMoves == null ? List.of() : appliedMoves.moveIds();
+  }
+
+  /**
+   * Returns a copy of the same version in which the target of a pending move owns its shard, or
+   * this instance if there is no such move. Later updates keep that effect for as long as they list
+   * the move as pending. If they drop it without a handover, the source is the owner again.
+   */
+  public ClusterMetadata applyMove(long moveId) {
+    ShardMove move = shards.findMove(moveId);
+    if (move == null || !move.isPending()) {
+      return this;
+    }
+    return new ClusterMetadata(
+        clusterId,
+        version,
+        historyStartVersion,
+        topology,
+        credentials,
+        tombstones,
+        topics.applyChanges(new HashMap<>(LayoutEditor.moveTopics(move, topics::peekTopic))),
+        unconfirmedSeal,
+        attributes,
+        LayoutEditor.handOverShard(shards, move),
+        new AppliedMoves(
+            getPublished(),
+            Stream.concat(getAppliedMoveIds().stream(), Stream.of(moveId)).sorted().toList()));
+  }
+
+  /** Calls {@link #applyMove} for each of {@code moveIds}. */
+  public ClusterMetadata applyMoves(List<Long> moveIds) {
+    ClusterMetadata result = this;
+    for (long moveId : moveIds) {
+      result = result.applyMove(moveId);
+    }
+    return result;
   }
 
   public List<NodeMetadata> getNodes() {
@@ -211,8 +283,38 @@ public final class ClusterMetadata implements Encodable {
 
   /** Returns a new list of the topics whose settings or ranges have changed, by name. */
   public List<TopicMetadata> listTopicsChangedAfter(long baseVersion) {
+    return listTopics(topic -> isChangedAfter(topic, baseVersion));
+  }
+
+  /**
+   * Returns a new list, by name, of the topics that may differ from those of an earlier copy,
+   * through updates or applied moves.
+   */
+  public List<TopicMetadata> listTopicsChangedSince(ClusterMetadata previous) {
+    Set<String> movedNames = new HashSet<>();
+    collectMovedTopics(previous, movedNames);
+    previous.collectMovedTopics(this, movedNames);
+    return listTopics(
+        topic -> isChangedAfter(topic, previous.version) || movedNames.contains(topic.name()));
+  }
+
+  /** Adds the topics of the moves that this copy has applied and {@code other} has not. */
+  private void collectMovedTopics(ClusterMetadata other, Set<String> names) {
+    for (ShardMove move : shards.moves()) {
+      if (getAppliedMoveIds().contains(move.moveId())
+          && !other.getAppliedMoveIds().contains(move.moveId())) {
+        names.addAll(move.listTopicNames());
+      }
+    }
+  }
+
+  private static boolean isChangedAfter(TopicMetadata topic, long baseVersion) {
+    return Math.max(topic.version(), topic.layoutVersion()) > baseVersion;
+  }
+
+  private List<TopicMetadata> listTopics(Predicate<TopicMetadata> filter) {
     return topics.getAllTopics().stream()
-        .filter(topic -> Math.max(topic.version(), topic.layoutVersion()) > baseVersion)
+        .filter(filter)
         .sorted(Comparator.comparing(TopicMetadata::name))
         .toList();
   }
@@ -228,7 +330,7 @@ public final class ClusterMetadata implements Encodable {
   /** Like {@link #getUpdateSince}, for a response: only a node receives the credentials. */
   public MetadataUpdate getUpdateFor(Principal recipient, long knownVersion) {
     long baseVersion = knownVersion < historyStartVersion ? 0 : Math.min(knownVersion, version);
-    List<TopicMetadata> changedTopics = listTopicsChangedAfter(baseVersion);
+    List<TopicMetadata> changedTopics = getPublished().listTopicsChangedAfter(baseVersion);
     return new MetadataUpdate(
         clusterId,
         baseVersion,
@@ -237,6 +339,9 @@ public final class ClusterMetadata implements Encodable {
         topology.version() > baseVersion
                 || unconfirmedSeal != null
                 || attributes.version() > baseVersion
+                || shards.version() > baseVersion
+                || appliedMoves != null
+                || MetadataUpdate.needsShardIds(changedTopics)
             ? topology
             : null,
         recipient.isNode() && credentials.version() > baseVersion ? credentials : null,
@@ -247,7 +352,9 @@ public final class ClusterMetadata implements Encodable {
             .map(topic -> topic.getLayoutChangeSince(baseVersion))
             .toList(),
         unconfirmedSeal,
-        attributes.version() > baseVersion ? attributes : null);
+        attributes.version() > baseVersion ? attributes : null,
+        shards.version() > baseVersion ? getPublished().shards : null,
+        getAppliedMoveIds());
   }
 
   /**
@@ -259,6 +366,9 @@ public final class ClusterMetadata implements Encodable {
         || update.baseVersion() > version
         || (version > 0 && !update.clusterId().equals(clusterId))) {
       return this;
+    }
+    if (appliedMoves != null) {
+      return appliedMoves.published().applyUpdate(update).applyMoves(appliedMoves.moveIds());
     }
     ClusterMetadata base = update.isFullImage() ? EMPTY : this;
     TopicTable baseTopics = update.isFullImage() ? topics.createEmpty() : topics;
@@ -288,7 +398,9 @@ public final class ClusterMetadata implements Encodable {
         newTombstones,
         baseTopics.applyChanges(changes),
         update.unconfirmedSeal(),
-        Objects.requireNonNullElse(update.attributes(), base.attributes));
+        Objects.requireNonNullElse(update.attributes(), base.attributes),
+        Objects.requireNonNullElse(update.shards(), base.shards),
+        null);
   }
 
   /** Returns the next version, in which the topic {@code name} is created with these queues. */
@@ -326,6 +438,28 @@ public final class ClusterMetadata implements Encodable {
         .withAttributes(attributes.changeValues(name, changes, version + 1));
   }
 
+  /** Returns the next version, with {@code changedTopics} and {@code newShards}. */
+  ClusterMetadata changeLayout(List<TopicMetadata> changedTopics, ShardTable newShards) {
+    return applyChange(List.of(), changedTopics).withShards(newShards);
+  }
+
+  private ClusterMetadata withShards(ShardTable newShards) {
+    return newShards.equals(shards)
+        ? this
+        : new ClusterMetadata(
+            clusterId,
+            version,
+            historyStartVersion,
+            topology,
+            credentials,
+            tombstones,
+            topics,
+            unconfirmedSeal,
+            attributes,
+            newShards.withVersion(version),
+            null);
+  }
+
   private ClusterMetadata withAttributes(TopicAttributes newAttributes) {
     return new ClusterMetadata(
         clusterId,
@@ -336,7 +470,9 @@ public final class ClusterMetadata implements Encodable {
         tombstones,
         topics,
         unconfirmedSeal,
-        newAttributes);
+        newAttributes,
+        shards,
+        null);
   }
 
   /** Returns the next version, for which {@code changes} were created. */
@@ -365,7 +501,15 @@ public final class ClusterMetadata implements Encodable {
 
   /** Returns the next version, in which the existing topic {@code name} is deleted. */
   public ClusterMetadata deleteTopic(String name) {
-    return applyChange(List.of(new TopicTombstone(getTopic(name).name(), version + 1)), List.of())
+    int topicId = getTopic(name).topicId();
+    ShardTable remaining = shards.filterMappings(mapping -> mapping.topicId() != topicId);
+    for (Shard shard : shards.shards()) {
+      if (shard.topicId() == topicId) {
+        remaining = remaining.withoutShard(shard.shardId());
+      }
+    }
+    return applyChange(List.of(new TopicTombstone(name, version + 1)), List.of())
+        .withShards(remaining)
         .withAttributes(attributes.replaceValues(name, Map.of(), version + 1));
   }
 
@@ -381,7 +525,9 @@ public final class ClusterMetadata implements Encodable {
         tombstones,
         topics,
         unconfirmedSeal,
-        attributes);
+        attributes,
+        shards,
+        null);
   }
 
   /** Returns the next version, which has exactly {@code newCredentials}. */
@@ -395,7 +541,9 @@ public final class ClusterMetadata implements Encodable {
         tombstones,
         topics,
         unconfirmedSeal,
-        attributes);
+        attributes,
+        shards,
+        null);
   }
 
   /** Returns the next version, which has {@code seal} as its unconfirmed one. */
@@ -416,7 +564,9 @@ public final class ClusterMetadata implements Encodable {
         List.of(),
         topics,
         unconfirmedSeal,
-        attributes);
+        attributes,
+        shards,
+        null);
   }
 
   private ClusterMetadata applyChange(List<TopicTombstone> deleted, List<TopicMetadata> changed) {
@@ -434,12 +584,14 @@ public final class ClusterMetadata implements Encodable {
             version,
             version + 1,
             version,
-            seal == null ? null : topology,
+            topology,
             null,
             deleted,
             changed,
             layoutChanges,
             seal,
-            null));
+            null,
+            null,
+            List.of()));
   }
 }

@@ -123,6 +123,7 @@ final class EncodedTopicTable implements TopicTable {
         TopicMetadata topic = addedTopics.get(addedIndex++);
         newHashes[index] = topic.name().hashCode();
         topic.encode(target);
+        topic.encodeShardIds(target);
       }
       newOffsets[index + 1] = target.writerIndex();
     }
@@ -146,6 +147,7 @@ final class EncodedTopicTable implements TopicTable {
   }
 
   private TopicMetadata decodeTopic(int index) {
-    return TopicMetadata.decode(Unpooled.wrappedBuffer(bytes).readerIndex(offsets[index]));
+    ByteBuf source = Unpooled.wrappedBuffer(bytes).readerIndex(offsets[index]);
+    return TopicMetadata.decode(source).decodeShardIds(source);
   }
 }

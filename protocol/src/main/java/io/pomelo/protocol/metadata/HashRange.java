@@ -50,8 +50,8 @@ public record HashRange(long start, long end) implements Encodable {
     return (int) ((routingHash - start) * partCount / (end - start));
   }
 
-  // Rounds up, which makes it the inverse of the rounded-down division in getPartIndex.
-  private long getPartStart(int index, int partCount) {
+  /** Rounds up, which makes it the inverse of the rounded-down {@link #getPartIndex}. */
+  public long getPartStart(int index, int partCount) {
     return start + ((end - start) * index + partCount - 1) / partCount;
   }
 }

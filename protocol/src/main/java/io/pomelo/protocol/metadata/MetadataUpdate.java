@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param layoutChanges of the topics in which nothing else has changed
  * @param unconfirmedSeal that of {@code version}, changed or not; it requires {@code topology}
  * @param attributes null if unchanged; they require {@code topology} too
+ * @param shards null if unchanged; they require {@code topology}, as do the shard ids of {@code
+ *     topics}
+ * @param handedOverMoveIds the pending moves that the sender knows to be decided, at any version;
+ *     they require {@code topology}. Only {@link ClusterMetadata#applyMoves} uses them.
  */
 public record MetadataUpdate(
     UUID clusterId,
@@ -32,7 +36,9 @@ public record MetadataUpdate(
     List<TopicMetadata> topics,
     List<LayoutChange> layoutChanges,
     @Nullable UnconfirmedSeal unconfirmedSeal,
-    @Nullable TopicAttributes attributes)
+    @Nullable TopicAttributes attributes,
+    @Nullable ShardTable shards,
+    List<Long> handedOverMoveIds)
     implements Encodable {
   private static final int HAS_TOPOLOGY = 1;
 
@@ -40,10 +46,18 @@ public record MetadataUpdate(
   private static final int HAS_UNCONFIRMED_SEAL = 2;
 
   private static final int HAS_ATTRIBUTES = 4;
+  private static final int HAS_SHARDS = 16;
+  private static final int HAS_SHARD_IDS = 32;
+  private static final int HAS_HANDOVERS = 64;
 
   public MetadataUpdate {
-    if ((unconfirmedSeal != null || attributes != null) && topology == null) {
-      throw new IllegalArgumentException("an update with a seal or attributes needs a topology");
+    if (topology == null
+        && (unconfirmedSeal != null
+            || attributes != null
+            || shards != null
+            || needsShardIds(topics)
+            || !handedOverMoveIds.isEmpty())) {
+      throw new IllegalArgumentException("an update with an optional section needs a topology");
     }
   }
 
@@ -53,18 +67,37 @@ public record MetadataUpdate(
     long version = Wire.readVarLong(source);
     long historyStartVersion = Wire.readVarLong(source);
     int flags = source.readByte();
+    Topology topology = flags != 0 ? Topology.decode(source) : null;
+    CredentialTable credentials = source.readBoolean() ? CredentialTable.decode(source) : null;
+    List<TopicTombstone> tombstones = Wire.readList(source, TopicTombstone::decode);
+    List<TopicMetadata> topics = Wire.readList(source, TopicMetadata::decode);
+    List<LayoutChange> layoutChanges = Wire.readList(source, LayoutChange::decode);
+    UnconfirmedSeal seal =
+        (flags & HAS_UNCONFIRMED_SEAL) != 0 ? UnconfirmedSeal.decode(source) : null;
+    TopicAttributes attributes =
+        (flags & HAS_ATTRIBUTES) != 0 ? TopicAttributes.decode(source) : null;
+    ShardTable shards = (flags & HAS_SHARDS) != 0 ? ShardTable.decode(source) : null;
+    if ((flags & HAS_SHARD_IDS) != 0) {
+      topics = topics.stream().map(topic -> topic.decodeShardIds(source)).toList();
+    }
     return new MetadataUpdate(
         clusterId,
         baseVersion,
         version,
         historyStartVersion,
-        flags != 0 ? Topology.decode(source) : null,
-        source.readBoolean() ? CredentialTable.decode(source) : null,
-        Wire.readList(source, TopicTombstone::decode),
-        Wire.readList(source, TopicMetadata::decode),
-        Wire.readList(source, LayoutChange::decode),
-        (flags & HAS_UNCONFIRMED_SEAL) != 0 ? UnconfirmedSeal.decode(source) : null,
-        (flags & HAS_ATTRIBUTES) != 0 ? TopicAttributes.decode(source) : null);
+        topology,
+        credentials,
+        tombstones,
+        topics,
+        layoutChanges,
+        seal,
+        attributes,
+        shards,
+        (flags & HAS_HANDOVERS) != 0 ? Wire.readList(source, Wire::readVarLong) : List.of());
+  }
+
+  static boolean needsShardIds(List<TopicMetadata> topics) {
+    return topics.stream().anyMatch(TopicMetadata::needsShardIds);
   }
 
   @Override
@@ -73,10 +106,14 @@ public record MetadataUpdate(
     Wire.writeVarLong(target, baseVersion);
     Wire.writeVarLong(target, version);
     Wire.writeVarLong(target, historyStartVersion);
+    boolean hasShardIds = needsShardIds(topics);
     target.writeByte(
         (topology == null ? 0 : HAS_TOPOLOGY)
             | (unconfirmedSeal == null ? 0 : HAS_UNCONFIRMED_SEAL)
-            | (attributes == null ? 0 : HAS_ATTRIBUTES));
+            | (attributes == null ? 0 : HAS_ATTRIBUTES)
+            | (shards == null ? 0 : HAS_SHARDS)
+            | (hasShardIds ? HAS_SHARD_IDS : 0)
+            | (handedOverMoveIds.isEmpty() ? 0 : HAS_HANDOVERS));
     if (topology != null) {
       topology.encode(target);
     }
@@ -92,6 +129,15 @@ public record MetadataUpdate(
     }
     if (attributes != null) {
       attributes.encode(target);
+    }
+    if (shards != null) {
+      shards.encode(target);
+    }
+    if (hasShardIds) {
+      topics.forEach(topic -> topic.encodeShardIds(target));
+    }
+    if (!handedOverMoveIds.isEmpty()) {
+      Wire.writeList(target, handedOverMoveIds, Wire::writeVarLong);
     }
   }
 

@@ -3,11 +3,12 @@ package io.pomelo.protocol.metadata;
 /**
  * One queue, computed on demand from a {@link QueueRange}.
  *
- * @param index the number that users see: unique in the topic, and never reused
+ * @param index the number that users see: unique in the topic, never reused, and kept by a move and
+ *     by the first child of a split
  * @param queueId identifies the queue within its group; never reused
- * @param ordinal counts the queues that the topic has had in this group, from 0
- * @param openedVersion the metadata version that created the queue; its predecessors have lower
- *     ones
+ * @param ordinal counts the topic's queues in the shards with one {@link Shard#rootShardId}, from
+ *     0; as stable as {@code index}
+ * @param openedVersion the metadata version that created the queue, or began its last move
  */
 public record QueueMetadata(
     int index,
@@ -16,4 +17,5 @@ public record QueueMetadata(
     HashRange hashRange,
     int ordinal,
     long openedVersion,
-    boolean isSealed) {}
+    boolean isSealed,
+    int shardId) {}

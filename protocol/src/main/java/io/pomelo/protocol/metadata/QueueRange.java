@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Wire;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Queues of one topic in one group that have consecutive ids and divide {@code hashRange} equally.
@@ -15,6 +17,8 @@ import java.util.List;
  * @param firstOrdinal the {@link QueueMetadata#ordinal} of the first queue
  * @param openedVersion the metadata version that a broker needs to accept messages for these queues
  * @param sealedVersion the version that replaced them with successors, or {@link #NOT_SEALED}
+ * @param shardId the {@link Shard} of the queues; {@link #encode} omits it, and {@link #decode}
+ *     gives it the value of {@code groupId}
  */
 public record QueueRange(
     int groupId,
@@ -24,7 +28,8 @@ public record QueueRange(
     int firstIndex,
     int firstOrdinal,
     long openedVersion,
-    long sealedVersion)
+    long sealedVersion,
+    int shardId)
     implements Encodable {
   public static final long NOT_SEALED = 0;
 
@@ -36,19 +41,21 @@ public record QueueRange(
 
   /** Creates a range that gets its indexes and its version when a topic opens it. */
   public QueueRange(int groupId, int firstQueueId, int queueCount, HashRange hashRange) {
-    this(groupId, firstQueueId, queueCount, hashRange, 0, 0, 0, NOT_SEALED);
+    this(groupId, firstQueueId, queueCount, hashRange, 0, 0, 0, NOT_SEALED, groupId);
   }
 
   public static QueueRange decode(ByteBuf source) {
+    int groupId = Wire.readVarInt(source);
     return new QueueRange(
-        Wire.readVarInt(source),
+        groupId,
         Wire.readVarInt(source),
         Wire.readVarInt(source),
         HashRange.decode(source),
         Wire.readVarInt(source),
         Wire.readVarInt(source),
         Wire.readVarLong(source),
-        Wire.readVarLong(source));
+        Wire.readVarLong(source),
+        groupId);
   }
 
   @Override
@@ -86,7 +93,8 @@ public record QueueRange(
         hashRange.getPart(partIndex, queueCount),
         firstOrdinal + partIndex,
         openedVersion,
-        isSealed());
+        isSealed(),
+        shardId);
   }
 
   /** Adds the queues that own any of {@code hashes} to {@code target}. */
@@ -102,9 +110,9 @@ public record QueueRange(
     }
   }
 
-  QueueRange openAt(long version, int index, int ordinal) {
+  public QueueRange openAt(long version, int index, int ordinal) {
     return new QueueRange(
-        groupId, firstQueueId, queueCount, hashRange, index, ordinal, version, NOT_SEALED);
+        groupId, firstQueueId, queueCount, hashRange, index, ordinal, version, NOT_SEALED, shardId);
   }
 
   QueueRange sealAt(long version) {
@@ -116,6 +124,104 @@ public record QueueRange(
         firstIndex,
         firstOrdinal,
         openedVersion,
-        version);
+        version,
+        shardId);
+  }
+
+  public QueueRange withShardId(int newShardId) {
+    return new QueueRange(
+        groupId,
+        firstQueueId,
+        queueCount,
+        hashRange,
+        firstIndex,
+        firstOrdinal,
+        openedVersion,
+        sealedVersion,
+        newShardId);
+  }
+
+  /**
+   * Returns the same queues under the ids of another group, which has them from {@code version}.
+   */
+  public QueueRange moveTo(int newGroupId, int newFirstQueueId, long version) {
+    return new QueueRange(
+        newGroupId,
+        newFirstQueueId,
+        queueCount,
+        hashRange,
+        firstIndex,
+        firstOrdinal,
+        version,
+        sealedVersion,
+        shardId);
+  }
+
+  /** Returns ranges with exactly the queues from {@code firstPart} up to {@code endPart}. */
+  List<QueueRange> slice(int firstPart, int endPart) {
+    if (firstPart == endPart) {
+      return List.of();
+    }
+    if (endPart - firstPart == queueCount) {
+      return List.of(this);
+    }
+    long[] boundaries =
+        IntStream.rangeClosed(firstPart, endPart)
+            .mapToLong(part -> hashRange.getPartStart(part, queueCount))
+            .toArray();
+    return coverBoundaries(createPart(firstPart, endPart - firstPart, hashRange), boundaries);
+  }
+
+  /** Returns {@code count} queues from {@code firstPart} on, which divide {@code hashes}. */
+  QueueRange createPart(int firstPart, int count, HashRange hashes) {
+    return new QueueRange(
+        groupId,
+        firstQueueId + firstPart,
+        count,
+        hashes,
+        firstIndex + firstPart,
+        firstOrdinal + firstPart,
+        openedVersion,
+        sealedVersion,
+        shardId);
+  }
+
+  /**
+   * Returns ranges with the ids and numbers of {@code template}, in which queue {@code i} starts
+   * exactly at {@code boundaries[i]}. The last boundary is the end.
+   *
+   * <p>A part of an equal division is not itself one, because of rounding. The boundaries of such a
+   * part lie just above a line, and each edge of their lower convex hull is an equal division
+   * again. There are O(log n) edges.
+   */
+  static List<QueueRange> coverBoundaries(QueueRange template, long[] boundaries) {
+    int[] hull = new int[boundaries.length];
+    int hullSize = 0;
+    for (int index = 0; index < boundaries.length; index++) {
+      while (hullSize >= 2
+          && (boundaries[hull[hullSize - 1]] - boundaries[hull[hullSize - 2]])
+                  * (index - hull[hullSize - 2])
+              >= (boundaries[index] - boundaries[hull[hullSize - 2]])
+                  * (hull[hullSize - 1] - hull[hullSize - 2])) {
+        hullSize--;
+      }
+      hull[hullSize++] = index;
+    }
+    List<QueueRange> ranges = new ArrayList<>();
+    for (int edge = 1; edge < hullSize; edge++) {
+      int first = hull[edge - 1];
+      int count = hull[edge] - first;
+      HashRange hashes = new HashRange(boundaries[first], boundaries[first + count]);
+      if (IntStream.range(1, count)
+          .allMatch(part -> hashes.getPartStart(part, count) == boundaries[first + part])) {
+        ranges.add(template.createPart(first, count, hashes));
+      } else {
+        for (int part = first; part < first + count; part++) {
+          ranges.add(
+              template.createPart(part, 1, new HashRange(boundaries[part], boundaries[part + 1])));
+        }
+      }
+    }
+    return ranges;
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -176,6 +177,51 @@ public record TopicMetadata(
                         && range.hashRange().findOverlap(queue.hashRange()) != null);
   }
 
+  /** Returns the number above the index of every queue that the topic has had. */
+  public int getEndIndex() {
+    return listAllRanges().stream()
+        .mapToInt(range -> range.firstIndex() + range.queueCount())
+        .max()
+        .orElseThrow();
+  }
+
+  TopicMetadata withRanges(long newVersion, long newLayoutVersion, List<QueueRange> ranges) {
+    return new TopicMetadata(
+        topicId, name, config, newVersion, newLayoutVersion, ranges, sealedRanges);
+  }
+
+  /** Returns whether {@link #decode} alone does not restore the ranges' shards. */
+  boolean needsShardIds() {
+    return queueRanges.stream().anyMatch(range -> range.shardId() != range.groupId());
+  }
+
+  /** Writes the shard of each open range, or an empty list unless {@link #needsShardIds}. */
+  void encodeShardIds(ByteBuf target) {
+    Wire.writeList(
+        target,
+        needsShardIds() ? queueRanges.stream().map(QueueRange::shardId).toList() : List.of(),
+        Wire::writeVarInt);
+  }
+
+  /** Returns the topic with the shards that {@link #encodeShardIds} wrote. */
+  TopicMetadata decodeShardIds(ByteBuf source) {
+    List<Integer> shardIds = Wire.readList(source, Wire::readVarInt);
+    if (shardIds.isEmpty()) {
+      return this;
+    }
+    if (shardIds.size() != queueRanges.size()) {
+      throw Wire.newMalformedException(
+          "topic '%s' has %d ranges, but %d shard ids"
+              .formatted(name, queueRanges.size(), shardIds.size()));
+    }
+    return withRanges(
+        version,
+        layoutVersion,
+        IntStream.range(0, shardIds.size())
+            .mapToObj(index -> queueRanges.get(index).withShardId(shardIds.get(index)))
+            .toList());
+  }
+
   /** Returns the change that seals {@code predecessors} and opens {@code successors}. */
   public LayoutChange createLayoutChange(
       long newVersion, List<QueueRange> predecessors, List<QueueRange> successors) {
@@ -211,19 +257,19 @@ public record TopicMetadata(
   private static List<QueueRange> openRanges(
       List<QueueRange> existing, List<QueueRange> added, long openedVersion) {
     int nextIndex = 0;
-    Map<Integer, Integer> nextOrdinalsByGroup = new HashMap<>();
+    Map<Integer, Integer> nextOrdinalsByShard = new HashMap<>();
     for (QueueRange range : existing) {
       nextIndex = Math.max(nextIndex, range.firstIndex() + range.queueCount());
-      nextOrdinalsByGroup.merge(
-          range.groupId(), range.firstOrdinal() + range.queueCount(), Math::max);
+      nextOrdinalsByShard.merge(
+          range.shardId(), range.firstOrdinal() + range.queueCount(), Math::max);
     }
     List<QueueRange> opened = new ArrayList<>();
     for (QueueRange range : added) {
       opened.add(
           range.openAt(
-              openedVersion, nextIndex, nextOrdinalsByGroup.getOrDefault(range.groupId(), 0)));
+              openedVersion, nextIndex, nextOrdinalsByShard.getOrDefault(range.shardId(), 0)));
       nextIndex += range.queueCount();
-      nextOrdinalsByGroup.merge(range.groupId(), range.queueCount(), Integer::sum);
+      nextOrdinalsByShard.merge(range.shardId(), range.queueCount(), Integer::sum);
     }
     return opened;
   }

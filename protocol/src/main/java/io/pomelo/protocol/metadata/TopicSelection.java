@@ -5,6 +5,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.Wire;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,9 @@ public record TopicSelection(long knownVersion, List<String> names) implements E
     return update.historyStartVersion() == NO_HISTORY;
   }
 
-  MetadataUpdate createImage(ClusterMetadata metadata) {
+  MetadataUpdate createImage(ClusterMetadata copy) {
+    ClusterMetadata metadata = copy.getPublished();
+    Set<String> nameSet = Set.copyOf(names);
     List<TopicMetadata> topics =
         names.stream()
             .distinct()
@@ -46,7 +49,11 @@ public record TopicSelection(long knownVersion, List<String> names) implements E
         topics,
         List.of(),
         metadata.getUnconfirmedSeal(),
-        null);
+        null,
+        metadata.getShards().isEnabled()
+            ? metadata.getShards().filterMappings(mapping -> nameSet.contains(mapping.topicName()))
+            : null,
+        copy.getAppliedMoveIds());
   }
 
   /** Returns null if {@code source} has no more bytes. */

@@ -1,0 +1,299 @@
+package io.pomelo.protocol.metadata;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Collects changes to queues, shards and moves, which together make one metadata version. */
+public final class LayoutEditor {
+  /** Allocates the ids of new queues. */
+  @FunctionalInterface
+  public interface QueueIdSource {
+    /** Returns the first of {@code queueCount} consecutive ids in group {@code groupId}. */
+    int allocateIds(int groupId, int queueCount);
+  }
+
+  private final ClusterMetadata base;
+  private final long version;
+  private final Map<String, TopicMetadata> changedTopics = new TreeMap<>();
+  private ShardTable shards;
+
+  public LayoutEditor(ClusterMetadata base) {
+    this.base = base.getPublished();
+    version = base.getVersion() + 1;
+    shards = this.base.getShards();
+  }
+
+  /** Returns the next version of the metadata. */
+  public ClusterMetadata build() {
+    return base.changeLayout(List.copyOf(changedTopics.values()), shards);
+  }
+
+  /** Returns the shards with the changes so far. */
+  public ShardTable getShards() {
+    return shards;
+  }
+
+  /** Returns the topic {@code name} with the changes so far. */
+  public TopicMetadata getTopic(String name) {
+    TopicMetadata changed = changedTopics.get(name);
+    return changed != null ? changed : base.getTopic(name);
+  }
+
+  /** Returns a new list of all topics with the changes so far, by name. */
+  public List<TopicMetadata> listTopics() {
+    Map<String, TopicMetadata> topics = new TreeMap<>(changedTopics);
+    base.streamTopics().forEach(topic -> topics.putIfAbsent(topic.name(), topic));
+    return List.copyOf(topics.values());
+  }
+
+  public LayoutEditor changeShards(UnaryOperator<ShardTable> change) {
+    shards = change.apply(shards);
+    return this;
+  }
+
+  /** Makes each group's hash range the co-located shard with the group's id. */
+  public LayoutEditor enableShards() {
+    for (GroupMetadata group : base.getGroups()) {
+      if (group.hashRange() != null) {
+        shards =
+            shards.withShard(
+                Shard.createInitial(group.groupId(), group.groupId(), group.hashRange()));
+      }
+    }
+    return this;
+  }
+
+  /** Adds a topic, and mappings for those of its ranges whose shards have a pending move. */
+  public LayoutEditor createTopic(
+      int topicId, String name, TopicConfig config, List<QueueRange> ranges, QueueIdSource ids) {
+    TopicMetadata topic = new TopicMetadata(topicId, name, config, version, version, ranges);
+    changedTopics.put(name, topic);
+    for (ShardMove move : shards.moves()) {
+      if (move.isPending()) {
+        shards = shards.withMove(addMappings(move, List.of(topic), ids));
+      }
+    }
+    return this;
+  }
+
+  /** Replaces the open ranges of the topic {@code name}, unless they are equal. */
+  public LayoutEditor replaceRanges(String name, List<QueueRange> ranges) {
+    TopicMetadata topic = getTopic(name);
+    List<QueueRange> sorted =
+        ranges.stream()
+            .sorted(Comparator.comparingLong(range -> range.hashRange().start()))
+            .toList();
+    if (!sorted.equals(topic.queueRanges())) {
+      changedTopics.put(name, topic.withRanges(version, version, sorted));
+    }
+    return this;
+  }
+
+  /**
+   * Splits queues of the topic {@code name}, so that one starts at each of {@code routingHashes}.
+   * The first child of a queue keeps its id, index, ordinal and opened version.
+   */
+  public LayoutEditor splitQueues(
+      String name, NavigableSet<Long> routingHashes, QueueIdSource ids) {
+    TopicMetadata topic = getTopic(name);
+    int nextIndex = topic.getEndIndex();
+    Map<Integer, Integer> nextOrdinalsByRoot = new HashMap<>();
+    for (QueueRange range : topic.listAllRanges()) {
+      nextOrdinalsByRoot.merge(
+          getRootShardId(range), range.firstOrdinal() + range.queueCount(), Math::max);
+    }
+    List<QueueRange> ranges = new ArrayList<>();
+    for (QueueRange range : topic.queueRanges()) {
+      int nextPart = 0;
+      HashRange hashes = range.hashRange();
+      Long hash = routingHashes.higher(hashes.start());
+      while (hash != null && hash < hashes.end()) {
+        int part = hashes.getPartIndex(hash, range.queueCount());
+        HashRange parent = hashes.getPart(part, range.queueCount());
+        List<Long> starts =
+            List.copyOf(routingHashes.subSet(parent.start(), false, parent.end(), false));
+        ranges.addAll(range.slice(nextPart, part));
+        nextPart = part;
+        if (!starts.isEmpty()) {
+          nextPart++;
+          ranges.add(range.createPart(part, 1, new HashRange(parent.start(), starts.get(0))));
+          int ordinal =
+              nextOrdinalsByRoot.merge(getRootShardId(range), starts.size(), Integer::sum);
+          ranges.addAll(
+              QueueRange.coverBoundaries(
+                  new QueueRange(
+                          range.groupId(),
+                          ids.allocateIds(range.groupId(), starts.size()),
+                          starts.size(),
+                          new HashRange(starts.get(0), parent.end()))
+                      .withShardId(range.shardId())
+                      .openAt(version, nextIndex, ordinal - starts.size()),
+                  Stream.concat(starts.stream(), Stream.of(parent.end()))
+                      .mapToLong(Long::longValue)
+                      .toArray()));
+          nextIndex += starts.size();
+        }
+        hash = routingHashes.ceiling(parent.end());
+      }
+      ranges.addAll(range.slice(nextPart, range.queueCount()));
+    }
+    return replaceRanges(name, ranges);
+  }
+
+  /**
+   * Gives the hashes of a co-located shard from {@code routingHash} on to a new shard, in the
+   * topics {@code colocatedNames}, and returns its id. Queues that span the boundary are split.
+   */
+  public int splitShard(
+      int shardId, long routingHash, List<String> colocatedNames, QueueIdSource ids) {
+    Shard shard = shards.getShard(shardId);
+    HashRange upperRange = new HashRange(routingHash, shard.hashRange().end());
+    Shard upper = shard.createPart(shards.nextShardId(), Shard.COLOCATED, upperRange);
+    shards =
+        shards
+            .withShard(upper)
+            .withShard(
+                shard.createPart(
+                    shardId,
+                    Shard.COLOCATED,
+                    new HashRange(shard.hashRange().start(), routingHash)));
+    for (String name : colocatedNames) {
+      splitQueues(name, new TreeSet<>(List.of(routingHash)), ids);
+      assignRanges(name, shardId, upperRange, upper.shardId());
+    }
+    return upper.shardId();
+  }
+
+  /**
+   * Gives the queues that a topic has in shard {@code shardId} and inside {@code hashes} to a new
+   * shard of that topic alone, and returns its id.
+   */
+  public int detachQueues(String name, int shardId, HashRange hashes) {
+    Shard part =
+        shards.getShard(shardId).createPart(shards.nextShardId(), getTopic(name).topicId(), hashes);
+    shards = shards.withShard(part.withPlannedGroup(part.groupId()));
+    assignRanges(name, shardId, hashes, part.shardId());
+    return part.shardId();
+  }
+
+  /** Begins the move of a shard. Its id is the next version, so a version begins only one. */
+  public LayoutEditor beginMove(int shardId, int targetGroupId, QueueIdSource ids) {
+    ShardMove move =
+        new ShardMove(
+            version,
+            shardId,
+            shards.getShard(shardId).groupId(),
+            targetGroupId,
+            ShardMove.State.COPYING,
+            List.of());
+    shards = shards.withMove(addMappings(move, listTopics(), ids));
+    return this;
+  }
+
+  public LayoutEditor cancelMove(long moveId) {
+    shards = shards.withMove(getMove(moveId).withState(ShardMove.State.CANCELLING));
+    return this;
+  }
+
+  /** Makes the target of a pending move the owner, as {@link ClusterMetadata#applyMove} does. */
+  public LayoutEditor publishHandover(long moveId) {
+    ShardMove move = getMove(moveId);
+    moveTopics(move, this::getTopic)
+        .forEach((name, topic) -> replaceRanges(name, topic.queueRanges()));
+    shards = handOverShard(shards, move);
+    return this;
+  }
+
+  /** Removes a move: a cancelled one, or one whose handover both groups have applied. */
+  public LayoutEditor endMove(long moveId) {
+    shards = shards.withoutMove(moveId);
+    return this;
+  }
+
+  /** Finds a topic by name. */
+  @FunctionalInterface
+  interface TopicFinder {
+    @Nullable TopicMetadata findTopic(String name);
+  }
+
+  /** Returns the topics of {@code move} that {@code topics} has, with the target's ranges. */
+  static Map<String, TopicMetadata> moveTopics(ShardMove move, TopicFinder topics) {
+    Map<String, Map<QueueRange, QueueRange>> rangesByTopic = new HashMap<>();
+    for (QueueMapping mapping : move.mappings()) {
+      rangesByTopic
+          .computeIfAbsent(mapping.topicName(), name -> new HashMap<>())
+          .put(mapping.sourceRange(), move.getTargetRange(mapping));
+    }
+    Map<String, TopicMetadata> moved = new HashMap<>();
+    rangesByTopic.forEach(
+        (name, targetRanges) -> {
+          TopicMetadata topic = topics.findTopic(name);
+          if (topic != null) {
+            moved.put(
+                name,
+                topic.withRanges(
+                    topic.version(),
+                    Math.max(topic.layoutVersion(), move.moveId()),
+                    topic.queueRanges().stream()
+                        .map(range -> targetRanges.getOrDefault(range, range))
+                        .toList()));
+          }
+        });
+    return moved;
+  }
+
+  static ShardTable handOverShard(ShardTable table, ShardMove move) {
+    return table
+        .withShard(table.getShard(move.shardId()).withOwner(move.targetGroupId()))
+        .withMove(move.withState(ShardMove.State.HANDED_OVER));
+  }
+
+  private ShardMove getMove(long moveId) {
+    return Objects.requireNonNull(shards.findMove(moveId), () -> "no move has id " + moveId);
+  }
+
+  private int getRootShardId(QueueRange range) {
+    Shard shard = shards.findShard(range.shardId());
+    return shard == null ? range.shardId() : shard.rootShardId();
+  }
+
+  private void assignRanges(String name, int shardId, HashRange hashes, int newShardId) {
+    replaceRanges(
+        name,
+        getTopic(name).queueRanges().stream()
+            .map(
+                range ->
+                    range.shardId() == shardId && hashes.contains(range.hashRange().start())
+                        ? range.withShardId(newShardId)
+                        : range)
+            .toList());
+  }
+
+  private static ShardMove addMappings(
+      ShardMove move, List<TopicMetadata> topics, QueueIdSource ids) {
+    List<QueueMapping> mappings = new ArrayList<>(move.mappings());
+    for (TopicMetadata topic : topics) {
+      for (QueueRange range : topic.queueRanges()) {
+        if (range.shardId() == move.shardId()) {
+          mappings.add(
+              new QueueMapping(
+                  topic.topicId(),
+                  topic.name(),
+                  range,
+                  ids.allocateIds(move.targetGroupId(), range.queueCount())));
+        }
+      }
+    }
+    return move.withMappings(mappings);
+  }
+}
