@@ -1,5 +1,7 @@
 package io.pomelo.broker.producer;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.pomelo.protocol.FormatVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -46,10 +48,9 @@ class ProducerServiceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 32768, NONE", "2, 32769, LIMIT_EXCEEDED", "3, 49152, NONE"})
-  void largerPropertiesOfCopiesNeedFormatVersion3(
-      int formatVersion, int propertiesBytes, ErrorCode expected) {
-    BrokerFixture broker = new BrokerFixture(BrokerFixture.DEFAULT_OPTIONS, 0, formatVersion);
+  @ValueSource(ints = {Limits.MAX_PROPERTIES_BYTES + 1, Limits.MAX_COPY_PROPERTIES_BYTES})
+  void copiesMayHaveLargerProperties(int propertiesBytes) {
+    BrokerFixture broker = new BrokerFixture(BrokerFixture.DEFAULT_OPTIONS, 0, FormatVersion.V3);
     int queueId = broker.createTopic("copies", 1).queueRanges().getFirst().firstQueueId();
     TestProducer sender = broker.newProducer("");
     RecordContent content =
@@ -66,7 +67,7 @@ class ProducerServiceTest {
           content.writeRecord(target, queueId, 0, MessageRecord.NOT_DELAYED, 0);
         };
 
-    assertThat(sender.executeBatch(batch).errorCode()).isEqualTo(expected);
+    assertThat(sender.executeBatch(batch).errorCode()).isEqualTo(ErrorCode.NONE);
   }
 
   @Test
