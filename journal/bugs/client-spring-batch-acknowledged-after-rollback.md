@@ -8,8 +8,9 @@
   Without the fix, it times out while it waits for the single retries.
 - **Elsewhere:** [Sends](client-spring-delivers-rolled-back-postgres-order.md) read their outcome row.
 - **Cost:** One more round trip to the database for each transaction of a batch.
-- **Open:** The starter does not see the transactions of a manager that is no bean. `BatchTransactionTest#abortedBatchOfAManagerThatIsNoBeanFails` is expected to fail.
-  A plain `BatchHandler` has no fix, since the client never has its connection.
-- **Failed attempt:** A synchronization around the call is suspended and resumed by every manager, but both times no connection is bound, so it cannot probe one.
-  Failing each batch with an unprobed transaction passed that test, but also failed committed batches, which `#committedBatchOfAManagerThatIsNoBeanSucceeds` now guards.
-  Replacing the application's data source beans with proxies was not tried.
+- **Second case:** The starter cannot probe the transactions of a manager that is no bean. `BatchTransactions` now detects them: that batch is repeated singly, and the
+  listener gets single messages from then on. That costs one batch of duplicates. `BatchTransactionTest#abortedBatchOfAManagerThatIsNoBeanFails` failed before.
+- **Rejected:** A synchronization around the call, which every manager suspends. It makes `JdbcTemplate` keep one connection for the whole call, so a data source that
+  routes by thread would write every message to the first one's database. The thread's transaction name has no such effect.
+- **No fix exists** for a transaction that leaves no trace in Spring's thread state: a plain JDBC connection, a manager with `SYNCHRONIZATION_NEVER`, or a plain `BatchHandler`.
+  The client never has its connection, and the handler's return is its statement that the work is done.

@@ -6,12 +6,14 @@ import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.WeakHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.jdbc.datasource.ConnectionHandle;
 import org.springframework.jdbc.datasource.ConnectionHolder;
 import org.springframework.jdbc.datasource.JdbcTransactionObjectSupport;
 import org.springframework.transaction.ConfigurableTransactionManager;
@@ -72,6 +74,16 @@ final class CommitTracker implements BeanPostProcessor {
         : null;
   }
 
+  /** Spring calls no listener after it has erased the thread's transaction name. */
+  private static void observeCleanup(TransactionExecution transaction, BatchTransactions batch) {
+    ConnectionHolder connection = findOwnConnection(transaction);
+    if (connection != null
+        && transaction instanceof DefaultTransactionStatus status
+        && status.getTransaction() instanceof JdbcTransactionObjectSupport jdbcTransaction) {
+      jdbcTransaction.setConnectionHolder(new CleanupObserver(connection, batch));
+    }
+  }
+
   /**
    * PostgreSQL reports an aborted transaction at every statement except its COMMIT. Any other
    * failure of the savepoint aborts the transaction too.
@@ -91,6 +103,13 @@ final class CommitTracker implements BeanPostProcessor {
 
   private static final class ExecutionListener implements TransactionExecutionListener {
     @Override
+    public void beforeBegin(TransactionExecution transaction) {
+      if (transaction.isNewTransaction()) {
+        BatchTransactions.findCurrent().ifPresent(BatchTransactions::recordBegin);
+      }
+    }
+
+    @Override
     public void afterBegin(TransactionExecution transaction, @Nullable Throwable failure) {
       if (failure != null || !TransactionSynchronizationManager.isSynchronizationActive()) {
         return;
@@ -107,7 +126,9 @@ final class CommitTracker implements BeanPostProcessor {
     public void beforeCommit(TransactionExecution transaction) {
       ConnectionHolder connection = findOwnConnection(transaction);
       if (connection != null) {
-        ListenerMethod.checkBatchTransaction(() -> findAbortCause(connection.getConnection()));
+        BatchTransactions.findCurrent()
+            .ifPresent(
+                batch -> findAbortCause(connection.getConnection()).ifPresent(batch::recordAbort));
       }
     }
 
@@ -118,11 +139,46 @@ final class CommitTracker implements BeanPostProcessor {
     @Override
     public void afterCommit(TransactionExecution transaction, @Nullable Throwable failure) {
       MARKERS.get().values().removeIf(marker -> marker.transaction.refersTo(transaction));
+      BatchTransactions.findCurrent().ifPresent(batch -> observeCleanup(transaction, batch));
     }
 
     @Override
     public void afterRollback(TransactionExecution transaction, @Nullable Throwable failure) {
       afterCommit(transaction, failure);
+    }
+  }
+
+  /**
+   * Replaces the holder of an ended transaction. A JDBC manager clears it during its cleanup, and a
+   * JPA manager releases its handle. Any other manager's transaction counts as unchecked.
+   */
+  private static final class CleanupObserver extends ConnectionHolder {
+    private final ConnectionHolder original;
+    private @Nullable BatchTransactions batch;
+
+    CleanupObserver(ConnectionHolder original, BatchTransactions batch) {
+      super(Objects.requireNonNull(original.getConnectionHandle()));
+      this.original = original;
+      this.batch = batch;
+    }
+
+    @Override
+    public @Nullable ConnectionHandle getConnectionHandle() {
+      reportCleanup();
+      return original.getConnectionHandle();
+    }
+
+    @Override
+    public void clear() {
+      reportCleanup();
+      original.clear();
+    }
+
+    private void reportCleanup() {
+      if (batch != null) {
+        batch.recordCleanup();
+        batch = null;
+      }
     }
   }
 
@@ -139,6 +195,16 @@ final class CommitTracker implements BeanPostProcessor {
     @Override
     public int getOrder() {
       return HIGHEST_PRECEDENCE;
+    }
+
+    @Override
+    public void suspend() {
+      BatchTransactions.findCurrent().ifPresent(BatchTransactions::recordSuspension);
+    }
+
+    @Override
+    public void resume() {
+      BatchTransactions.findCurrent().ifPresent(BatchTransactions::recordResumption);
     }
 
     @Override

@@ -5,17 +5,20 @@ import io.pomelo.client.ReceivedMessage;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.sql.SQLException;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.core.ResolvableType;
 import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.scheduling.annotation.Async;
+import org.springframework.util.ClassUtils;
 import org.springframework.util.ReflectionUtils;
 
 /** Calls a {@link PomeloListener} method through its bean's proxy. */
@@ -26,11 +29,17 @@ final class ListenerMethod {
           String.class, ReceivedMessage::getBodyAsString,
           byte[].class, ReceivedMessage::getBody);
 
-  /** Is set while the thread handles several messages in one call. */
-  private static final ThreadLocal<List<SQLException>> BATCH_ABORT_CAUSES = new ThreadLocal<>();
+  private static final Logger LOGGER = LoggerFactory.getLogger(ListenerMethod.class);
+  private static final boolean HAS_SPRING_JDBC =
+      ClassUtils.isPresent(
+          "org.springframework.jdbc.datasource.ConnectionHolder",
+          ListenerMethod.class.getClassLoader());
 
   private final Supplier<Object> proxy;
   private final Method method;
+
+  /** Whether the method has run a transaction that could not be checked before its commit. */
+  private volatile boolean requiresSingleMessages;
 
   /** {@code proxy} returns the final form of {@code bean}, which may still be in creation. */
   ListenerMethod(Object bean, Method method, Supplier<Object> proxy) {
@@ -61,33 +70,41 @@ final class ListenerMethod {
     return message -> invokeWith(converter.apply(message));
   }
 
-  /** Fails the thread's batch of several messages, if any, unless {@code probe} returns nothing. */
-  static void checkBatchTransaction(Supplier<Optional<SQLException>> probe) {
-    List<SQLException> abortCauses = BATCH_ABORT_CAUSES.get();
-    if (abortCauses != null) {
-      probe.get().ifPresent(abortCauses::add);
-    }
-  }
-
   /**
    * A method may ignore the failed statement of a duplicate. If that aborts its transaction, the
    * other messages must be retried, but a single one must still be acknowledged.
    */
   void invokeWithBatch(List<ReceivedMessage> messages) throws Exception {
-    List<SQLException> abortCauses = new ArrayList<>();
-    if (messages.size() > 1) {
-      BATCH_ABORT_CAUSES.set(abortCauses);
-    }
-    try {
+    if (!HAS_SPRING_JDBC || messages.size() == 1) {
       invokeWith(messages);
-    } finally {
-      BATCH_ABORT_CAUSES.remove();
+    } else if (requiresSingleMessages) {
+      for (ReceivedMessage message : messages) {
+        invokeWith(Collections.singletonList(message));
+      }
+    } else {
+      invokeAndCheckTransactions(messages);
     }
-    if (!abortCauses.isEmpty()) {
+  }
+
+  private void invokeAndCheckTransactions(List<ReceivedMessage> messages) throws Exception {
+    BatchTransactions batch = BatchTransactions.beginBatch();
+    try (batch) {
+      invokeWith(messages);
+    }
+    if (batch.hasUncheckedTransaction()) {
+      requiresSingleMessages = true;
+      String reason =
+          method
+              + " uses a transaction that no JDBC or JPA transaction manager bean has begun, so a rollback of a batch cannot be detected; it gets single messages from now on";
+      LOGGER.warn(reason);
+      throw new IllegalStateException(reason);
+    }
+    Optional<SQLException> abortCause = batch.findAbortCause();
+    if (abortCause.isPresent()) {
       throw new IllegalStateException(
           method
               + " has returned after a failed statement, and the database may have rolled back its transaction",
-          abortCauses.get(0));
+          abortCause.get());
     }
   }
 

@@ -57,10 +57,10 @@ public final class PomeloTransactions implements AutoCloseable {
   /**
    * Stores {@code messages}, which consumers receive once the database transaction has committed. A
    * key's messages are delivered in the order of these calls, so write the key's row first: its
-   * lock then orders the calls. A JPA transaction is flushed first, if its manager is a bean.
+   * lock then orders the calls. A JPA transaction is flushed first.
    *
    * @throws IllegalTransactionStateException if no transaction manager has begun a transaction on
-   *     the data source
+   *     the data source, or if a JPA transaction manager is no bean
    * @throws ConcurrencyFailureException if the broker's check has already rolled the messages back.
    *     The database transaction can then only roll back.
    */
@@ -69,8 +69,14 @@ public final class PomeloTransactions implements AutoCloseable {
     databaseGuard.checkCurrentDatabase(
         !CommitTracker.isTracked(connection) && isInCompletionCallback());
     // JPA locks a saved row only at a flush. Its manager binds an unsynchronized connection.
-    if (!connection.isSynchronizedWithTransaction() && !isInEntityListener()) {
-      CommitTracker.flushTransaction(connection);
+    if (!connection.isSynchronizedWithTransaction()) {
+      if (!CommitTracker.isTracked(connection)) {
+        throw new IllegalTransactionStateException(
+            "PomeloTransactions.send must flush a JPA transaction, so its transaction manager must be a bean");
+      }
+      if (!isInEntityListener()) {
+        CommitTracker.flushTransaction(connection);
+      }
     }
     Transaction transaction = producer.prepare(messages);
     TransactionSynchronizationManager.registerSynchronization(

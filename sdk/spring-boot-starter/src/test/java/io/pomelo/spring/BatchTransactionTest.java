@@ -5,27 +5,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.pomelo.client.ReceivedMessage;
-import io.pomelo.protocol.ExpectedFailure;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.support.JdbcTransactionManager;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.transaction.support.TransactionTemplate;
+import org.springframework.util.ClassUtils;
 
 /** Like those of PostgreSQL, the connections report no error at the commit. */
 class BatchTransactionTest {
   private static final String IN_FAILED_SQL_TRANSACTION = "25P02";
   private static final String QUERY_CANCELED = "57014";
 
-  record BatchListener(JdbcTransactionManager manager) {
+  record BatchListener(Consumer<List<ReceivedMessage>> body) {
     public void handleBatch(List<ReceivedMessage> messages) {
-      new TransactionTemplate(manager).executeWithoutResult(status -> {});
+      body.accept(messages);
     }
   }
 
@@ -44,9 +48,6 @@ class BatchTransactionTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "client-spring-batch-acknowledged-after-rollback",
-      message = "failure of the aborted batch")
   void abortedBatchOfAManagerThatIsNoBeanFails() {
     assertThat(handleBatch(createManager(new SQLException("aborted", IN_FAILED_SQL_TRANSACTION))))
         .as("failure of the aborted batch")
@@ -54,9 +55,58 @@ class BatchTransactionTest {
   }
 
   @Test
-  void committedBatchOfAManagerThatIsNoBeanSucceeds() {
-    assertThat(handleBatch(new JdbcTransactionManager(createStub(DataSource.class, Map.of()))))
+  void listenerWithAManagerThatIsNoBeanGetsSingleMessagesAfterItsFirstBatch() {
+    List<Integer> batchSizes = new ArrayList<>();
+    ListenerMethod method =
+        createListener(
+            messages ->
+                runTransaction(createHealthyManager(), () -> batchSizes.add(messages.size())));
+
+    assertThat(handleBatch(method)).hasMessageContaining("single messages");
+    assertThat(handleBatch(method)).isNull();
+
+    assertThat(batchSizes).containsExactly(2, 1, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondManagerFailsTheBatchOnlyIfItIsNoBean(boolean isBean) {
+    JdbcTransactionManager first = registerAsBean(createHealthyManager());
+    JdbcTransactionManager second =
+        isBean ? registerAsBean(createHealthyManager()) : createHealthyManager();
+    Runnable inFirst = () -> runTransaction(first, () -> {});
+    Runnable inSecond = () -> runTransaction(second, () -> {});
+
+    for (List<Runnable> steps :
+        List.of(
+            List.of(inFirst, inSecond),
+            List.of(inSecond, inFirst),
+            List.<Runnable>of(() -> runTransaction(first, inSecond)),
+            List.<Runnable>of(() -> runTransaction(second, inFirst)))) {
+      assertThat(handleBatch(createListener(messages -> steps.forEach(Runnable::run))) == null)
+          .as("whether the batch is acknowledged")
+          .isEqualTo(isBean);
+    }
+  }
+
+  @Test
+  void batchWithoutATransactionRunsWithoutSynchronization() {
+    assertThat(
+            handleBatch(
+                createListener(
+                    messages ->
+                        assertThat(TransactionSynchronizationManager.isSynchronizationActive())
+                            .isFalse())))
         .isNull();
+  }
+
+  private static void runTransaction(JdbcTransactionManager manager, Runnable action) {
+    new TransactionTemplate(manager).executeWithoutResult(status -> action.run());
+  }
+
+  private static JdbcTransactionManager createHealthyManager() {
+    return new JdbcTransactionManager(
+        new DelegatingDataSource(createStub(DataSource.class, Map.of())));
   }
 
   private static JdbcTransactionManager createManager(SQLException savepointFailure) {
@@ -75,17 +125,20 @@ class BatchTransactionTest {
     return manager;
   }
 
-  /** Returns the failure of a batch of two messages, or null if it is acknowledged. */
+  private static ListenerMethod createListener(Consumer<List<ReceivedMessage>> body) {
+    BatchListener listener = new BatchListener(body);
+    return new ListenerMethod(
+        listener,
+        ClassUtils.getMethod(BatchListener.class, "handleBatch", List.class),
+        () -> listener);
+  }
+
   private static Throwable handleBatch(JdbcTransactionManager manager) {
-    BatchListener listener = new BatchListener(manager);
-    ListenerMethod method;
-    try {
-      method =
-          new ListenerMethod(
-              listener, BatchListener.class.getMethod("handleBatch", List.class), () -> listener);
-    } catch (NoSuchMethodException e) {
-      throw new IllegalStateException(e);
-    }
+    return handleBatch(createListener(messages -> runTransaction(manager, () -> {})));
+  }
+
+  /** Returns the failure of a batch of two messages, or null if it is acknowledged. */
+  private static Throwable handleBatch(ListenerMethod method) {
     return catchThrowable(() -> method.invokeWithBatch(Arrays.asList(new ReceivedMessage[2])));
   }
 }

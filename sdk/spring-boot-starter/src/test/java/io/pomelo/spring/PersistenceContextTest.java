@@ -3,6 +3,7 @@ package io.pomelo.spring;
 import static io.pomelo.spring.Stubs.createStub;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.pomelo.client.Message;
 import io.pomelo.client.TransactionProducer;
@@ -16,6 +17,7 @@ import org.hibernate.event.EntityEventSource;
 import org.junit.jupiter.api.Test;
 import org.springframework.jdbc.datasource.ConnectionHolder;
 import org.springframework.jdbc.datasource.JdbcTransactionObjectSupport;
+import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.support.AbstractPlatformTransactionManager;
 import org.springframework.transaction.support.DefaultTransactionStatus;
@@ -38,6 +40,36 @@ class PersistenceContextTest {
     sendInTransaction(EntityEventSource::callListener);
 
     assertThat(calls).containsExactly("prepare");
+  }
+
+  @Test
+  void sendIsRefusedIfTheManagerIsNoBean() {
+    TransactionProducer producer =
+        createStub(TransactionProducer.class, Map.of("prepare", () -> fail("unflushed prepare")));
+    try (PomeloTransactions transactions =
+        new PomeloTransactions(dataSource, checker -> producer)) {
+      assertThatThrownBy(
+              () ->
+                  new TransactionTemplate(new DeferringManager())
+                      .execute(
+                          status ->
+                              transactions.send(Message.builder("orders").body("PAID").build())))
+          .isInstanceOf(IllegalTransactionStateException.class)
+          .hasMessageContaining("must be a bean");
+    }
+  }
+
+  @Test
+  void transactionOfABatchCountsAsChecked() {
+    DeferringManager manager = new DeferringManager();
+    new CommitTracker().postProcessBeforeInitialization(manager, "transactionManager");
+    BatchTransactions batch = BatchTransactions.beginBatch();
+
+    try (batch) {
+      new TransactionTemplate(manager).executeWithoutResult(status -> {});
+    }
+
+    assertThat(batch.hasUncheckedTransaction()).isFalse();
   }
 
   private void sendInTransaction(Consumer<Runnable> caller) {
@@ -65,7 +97,7 @@ class PersistenceContextTest {
     }
   }
 
-  /** Binds its connection and flushes as JpaTransactionManager does. */
+  /** Binds its connection, flushes and cleans up as JpaTransactionManager does. */
   @SuppressWarnings("serial")
   private final class DeferringManager extends AbstractPlatformTransactionManager {
     @Override
@@ -99,6 +131,11 @@ class PersistenceContextTest {
     @Override
     protected void doCleanupAfterCompletion(Object transaction) {
       TransactionSynchronizationManager.unbindResource(dataSource);
+      assertThat(
+              ((JdbcTransactionObjectSupport) transaction)
+                  .getConnectionHolder()
+                  .getConnectionHandle())
+          .isNotNull();
     }
   }
 }
