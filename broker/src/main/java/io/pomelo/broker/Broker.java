@@ -19,11 +19,11 @@ import io.pomelo.broker.producer.ProducerService;
 import io.pomelo.broker.producer.SessionTable;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.queue.RelocatedRecords;
-import io.pomelo.broker.retention.BacklogQuotas;
-import io.pomelo.broker.retention.CompactionService;
-import io.pomelo.broker.retention.DiskUsage;
-import io.pomelo.broker.retention.LiveRecords;
-import io.pomelo.broker.retention.RetentionService;
+import io.pomelo.broker.retention.compaction.CompactionService;
+import io.pomelo.broker.retention.expiry.RetentionService;
+import io.pomelo.broker.retention.measurement.LiveRecords;
+import io.pomelo.broker.retention.space.BacklogQuotas;
+import io.pomelo.broker.retention.space.DiskUsage;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.Limits;
@@ -36,6 +36,7 @@ import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.raft.machine.DiskStatus;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
@@ -134,7 +135,7 @@ public final class Broker implements StateMachine, RequestHandler {
     growth = new GrowthService(context, queues, transactions, timers, consumers);
     sessions = new SessionTable(context, checkpoint, transactions);
     liveRecords = new LiveRecords(dispatcher, transactions, timers, queues, compacted);
-    diskUsage = new DiskUsage(context, queues, timers, compacted, liveRecords);
+    diskUsage = new DiskUsage(context, queues, timers, liveRecords);
     compaction = new CompactionService(context, checkpoint, compacted, liveRecords, diskUsage);
     BacklogQuotas quotas = new BacklogQuotas(context, checkpoint);
     KeyUsageTracker keyUsage = new KeyUsageTracker(context, checkpoint, queues);
@@ -285,7 +286,7 @@ public final class Broker implements StateMachine, RequestHandler {
   @Override
   public void poll() {
     diskUsage.sampleCapacity();
-    timerBodies.setFileEnabled(!isShortOfSpace());
+    timerBodies.setFileEnabled(!diskUsage.isShortOfSpace());
     components.forEach(BrokerComponent::poll);
   }
 
@@ -341,28 +342,8 @@ public final class Broker implements StateMachine, RequestHandler {
   }
 
   @Override
-  public boolean isCompacting() {
-    return compaction.isCompacting();
-  }
-
-  @Override
-  public boolean isNearDiskBudget() {
-    return diskUsage.isNearBudget();
-  }
-
-  @Override
-  public boolean isAtDiskBudget() {
-    return diskUsage.isAtBudget();
-  }
-
-  @Override
-  public long getHeadroomBytes() {
-    return diskUsage.getHeadroomBytes();
-  }
-
-  @Override
-  public long getDiskCapacityBytes() {
-    return diskUsage.getRecentCapacityBytes();
+  public DiskStatus getDiskStatus() {
+    return diskUsage.createStatus(compaction.isCompacting());
   }
 
   @Override

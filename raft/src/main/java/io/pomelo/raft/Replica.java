@@ -22,6 +22,7 @@ import io.pomelo.raft.export.ApplyPause;
 import io.pomelo.raft.export.LogDescription;
 import io.pomelo.raft.export.ReplicaExport;
 import io.pomelo.raft.machine.ClockReadings;
+import io.pomelo.raft.machine.DiskStatus;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.machine.StateMachineFactory;
@@ -441,13 +442,14 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     if (persistentState.isRebuilding()) {
       log.setRecyclableBytes(0, /* isReuseExpected= */ false);
       snapshotReceiver.poll(
-          generation.machine().getHeadroomBytes(), /* hasOldState= */ getAppliedPosition() > 0);
+          generation.machine().getDiskStatus().headroomBytes(),
+          /* hasOldState= */ getAppliedPosition() > 0);
     } else if (repairer.isRecovered()) {
       if (!applyPause.isActive()) {
         generation.applier().applyEntries();
       }
       generation.checkpointer().poll();
-      catchUpThrottle.poll(generation.machine(), generation.checkpointer());
+      catchUpThrottle.poll(generation.machine().getDiskStatus(), generation.checkpointer());
     } else if (repairer.canRepeatRecovery()) {
       LOGGER.info(
           RecoveryEvent.DAMAGED_JOURNAL_RECOVERED.getMarker(),
@@ -466,9 +468,10 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       scrubber.poll();
     }
     health.setBacklogDelayMs(generation.machine().getBacklogDelayMs());
+    DiskStatus disk = generation.machine().getDiskStatus();
     health.setAtDiskBudget(
-        !persistentState.isRebuilding() && catchUpThrottle.needsSendRefusal(generation.machine()));
-    health.setDiskCapacityBytes(generation.machine().getDiskCapacityBytes());
+        !persistentState.isRebuilding() && catchUpThrottle.needsSendRefusal(disk));
+    health.setDiskCapacityBytes(disk.capacityBytes());
     node.endPoll();
     leadershipTransfer.poll();
     announceLeadership();

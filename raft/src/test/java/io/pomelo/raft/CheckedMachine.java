@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.raft.config.ReplicaEnvironment;
+import io.pomelo.raft.machine.DiskStatus;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
@@ -77,8 +78,8 @@ final class CheckedMachine implements StateMachine {
   }
 
   @Override
-  public boolean isNearDiskBudget() {
-    return isNearDiskBudget;
+  public DiskStatus getDiskStatus() {
+    return new DiskStatus(Long.MAX_VALUE, isNearDiskBudget, false, false, Long.MAX_VALUE);
   }
 
   int getAppliedCount() {

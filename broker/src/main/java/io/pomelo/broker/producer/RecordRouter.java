@@ -5,7 +5,7 @@ import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.inspection.KeyUsageTracker;
 import io.pomelo.broker.queue.OrderKey;
 import io.pomelo.broker.queue.QueueTable;
-import io.pomelo.broker.retention.BacklogQuotas;
+import io.pomelo.broker.retention.space.BacklogQuotas;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.ErrorCode;

@@ -129,7 +129,8 @@ class CompactionScenarioTest {
     subscriptions.forEach(subscription -> subscription.acknowledgeUpTo(0));
     int roundCount = 0;
     for (;
-        brokers.getBroker().getHeadroomBytes() > BrokerGroup.DISK_BUDGET_BYTES / 100 * 15;
+        brokers.getBroker().getDiskStatus().headroomBytes()
+            > BrokerGroup.DISK_BUDGET_BYTES / 100 * 15;
         roundCount++) {
       topics.forEach(topic -> producer.send(TestMessage.of(topic, "a", "x".repeat(3 << 10))));
       brokers.sendTraffic(0.005);

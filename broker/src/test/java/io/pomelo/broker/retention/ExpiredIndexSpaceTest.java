@@ -51,7 +51,8 @@ class ExpiredIndexSpaceTest {
 
     brokers.producer.send(TestMessage.of(orders, "a", "after"));
     assertThat(brokers.group.getNodes())
-        .allSatisfy(node -> assertThat(node.getMachine().isShortOfSpace()).isFalse());
+        .allSatisfy(
+            node -> assertThat(node.getMachine().getDiskStatus().isShortOfSpace()).isFalse());
     brokers.assertBodies(orders, List.of("before", "after"));
   }
 }

@@ -6,6 +6,7 @@ import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.core.BrokerOptions;
+import io.pomelo.broker.retention.measurement.QueueMeter;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.ClusterMetadata;

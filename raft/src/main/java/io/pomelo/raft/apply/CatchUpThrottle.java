@@ -1,6 +1,6 @@
 package io.pomelo.raft.apply;
 
-import io.pomelo.raft.machine.StateMachine;
+import io.pomelo.raft.machine.DiskStatus;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.storage.log.CommitLog;
@@ -41,13 +41,13 @@ public final class CatchUpThrottle {
   }
 
   /** Called only while the node is not rebuilding. */
-  public void poll(StateMachine machine, Checkpointer checkpointer) {
+  public void poll(DiskStatus disk, Checkpointer checkpointer) {
     long durablePosition = log.getDurable().endPosition();
     // Commits may depend on a follower that is not lagging, so it pauses as late as possible.
     boolean isLagging =
         positions.getGroupCommitPosition() - durablePosition
             > 2 * context.options().maxInflightBytes();
-    boolean isPauseNeeded = isLagging ? machine.isShortOfSpace() : machine.isNearDiskBudget();
+    boolean isPauseNeeded = isLagging ? disk.isShortOfSpace() : disk.isNearBudget();
     if (isPauseNeeded && !wasPauseNeeded) {
       isPaused = true;
       isReleasePending = true;
@@ -73,8 +73,8 @@ public final class CatchUpThrottle {
    * Returns whether only a refusal of sends can keep this node within its budget until it has
    * released space.
    */
-  public boolean needsSendRefusal(StateMachine machine) {
-    return isReleasePending && machine.isAtDiskBudget();
+  public boolean needsSendRefusal(DiskStatus disk) {
+    return isReleasePending && disk.isAtBudget();
   }
 
   private boolean isGroupCommitting() {

@@ -1,5 +1,6 @@
 package io.pomelo.raft.apply;
 
+import io.pomelo.raft.machine.DiskStatus;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.LogPositions;
@@ -79,7 +80,9 @@ public final class Checkpointer {
 
   /** Returns whether work is under way that may free disk space. */
   boolean isReleasingSpace() {
-    return store.isPublishing() || machine.needsCheckpoint() || machine.isCompacting();
+    return store.isPublishing()
+        || machine.needsCheckpoint()
+        || machine.getDiskStatus().isCompacting();
   }
 
   public CheckpointPositions getNewestPositions() {
@@ -132,16 +135,16 @@ public final class Checkpointer {
   void checkpointIfDue(LogPoint applied) {
     long elapsedMs = context.getTimeMs() - publishTimeMs;
     long replayBytes = applied.endPosition() - newest.applied().endPosition();
+    boolean isShortOfSpace = machine.getDiskStatus().isShortOfSpace();
     boolean isPinned =
         context.getTimeMs() < pinDeadlineMs
             && publishedCount == pinnedNumber + 1
             && replayBytes < PINNED_ALLOWANCES * context.options().catchUpRetentionBytes()
-            && !machine.isShortOfSpace();
+            && !isShortOfSpace;
     if (store.isPublishing()
         || isPinned
         || elapsedMs < MIN_URGENT_INTERVAL_MS
-        || (elapsedMs < MIN_INTERVAL_MS
-            && !(machine.needsCheckpoint() && machine.isShortOfSpace()))) {
+        || (elapsedMs < MIN_INTERVAL_MS && !(machine.needsCheckpoint() && isShortOfSpace))) {
       return;
     }
     if (isRequested
@@ -151,8 +154,8 @@ public final class Checkpointer {
         || (elapsedMs >= RELEASE_INTERVAL_MS
             && replayBytes >= context.options().checkpointIntervalBytes() / TIMED_INTERVAL_DIVISOR)
         // The log can be deleted or compacted only below the older checkpoint.
-        || (replayBytes >= log.getSegmentSize() / 2 && machine.isShortOfSpace())
-        || ((elapsedMs >= RELEASE_INTERVAL_MS || machine.isShortOfSpace())
+        || (replayBytes >= log.getSegmentSize() / 2 && isShortOfSpace)
+        || ((elapsedMs >= RELEASE_INTERVAL_MS || isShortOfSpace)
             && getRetainedPosition(applied) - newest.previousRetainedPosition()
                 >= log.getSegmentSize())) {
       publishCheckpoint(
@@ -202,16 +205,17 @@ public final class Checkpointer {
    * rebuild then starts with the whole allowance.
    */
   private void deleteLogPrefix() {
+    DiskStatus disk = machine.getDiskStatus();
     long position = Math.min(newest.retainedPosition(), newest.previousRetainedPosition());
     long catchUpBytes = position - positions.getCatchUpPosition();
     if (catchUpBytes > 0
         && catchUpBytes <= context.options().catchUpRetentionBytes()
-        && !machine.isShortOfSpace()
+        && !disk.isShortOfSpace()
         && !hasDamageBelow(position)) {
       position = positions.getCatchUpPosition();
     }
     log.deletePrefix(position);
-    log.setRecyclableBytes(machine.getHeadroomBytes() / 2, isLogBusy());
+    log.setRecyclableBytes(disk.headroomBytes() / 2, isLogBusy());
   }
 
   /** A follower cannot catch up through a damaged entry, and would keep it forever. */

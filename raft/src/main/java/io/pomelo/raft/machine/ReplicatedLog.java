@@ -107,8 +107,8 @@ public interface ReplicatedLog {
   boolean isMajorityDiskFull();
 
   /**
-   * Returns, on the leader, the highest {@link StateMachine#getDiskCapacityBytes} that a majority
-   * may have. A voter without a current report counts as Long.MAX_VALUE.
+   * Returns, on the leader, the highest {@link DiskStatus#capacityBytes} that a majority may have.
+   * A voter without a current report counts as Long.MAX_VALUE.
    */
   default long getMajorityCapacityBytes() {
     return 0;

@@ -63,32 +63,8 @@ public interface StateMachine {
     return false;
   }
 
-  /**
-   * Returns how much further the replica's files may grow before space is short; it may be
-   * negative.
-   */
-  default long getHeadroomBytes() {
-    return Long.MAX_VALUE;
-  }
-
-  /** Returns whether the log should be deleted as early as possible, even if a follower lags. */
-  default boolean isShortOfSpace() {
-    return getHeadroomBytes() < 0;
-  }
-
-  /** Returns whether the machine is copying live records so that the log can be deleted. */
-  default boolean isCompacting() {
-    return false;
-  }
-
-  /** Returns whether the rest of the disk budget is needed for commands other than sends. */
-  default boolean isAtDiskBudget() {
-    return false;
-  }
-
-  /** Returns whether the files exceed what a leader with this disk budget would admit. */
-  default boolean isNearDiskBudget() {
-    return false;
+  default DiskStatus getDiskStatus() {
+    return DiskStatus.UNLIMITED;
   }
 
   /**
@@ -97,14 +73,6 @@ public interface StateMachine {
    */
   default long getBacklogDelayMs() {
     return UNKNOWN_DELAY;
-  }
-
-  /**
-   * Returns the size to which the device limits the replica's files, or Long.MAX_VALUE if it has
-   * room for their budget. A follower reports it to its leader.
-   */
-  default long getDiskCapacityBytes() {
-    return Long.MAX_VALUE;
   }
 
   /** Returns the stores that the replica scrubs and repairs. */

@@ -2,6 +2,7 @@ package io.pomelo.raft.message;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.raft.machine.DiskStatus;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.storage.log.LogPoint;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     log that may match the leader's
  * @param maxFormatVersion the highest version that the follower supports
  * @param backlogDelayMs see {@link StateMachine#getBacklogDelayMs}
- * @param diskCapacityBytes see {@link StateMachine#getDiskCapacityBytes}
+ * @param diskCapacityBytes see {@link DiskStatus#capacityBytes}
  */
 public record AppendResponse(
     long sequence,

@@ -2,6 +2,7 @@ package io.pomelo.raft.state;
 
 import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.config.ReplicaOptions;
+import io.pomelo.raft.machine.DiskStatus;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.storage.log.CommitLog;
 import java.util.concurrent.TimeUnit;
@@ -57,7 +58,7 @@ public final class LocalHealth {
     this.backlogDelayMs = backlogDelayMs;
   }
 
-  /** See {@link StateMachine#getDiskCapacityBytes}. */
+  /** See {@link DiskStatus#capacityBytes}. */
   public long getDiskCapacityBytes() {
     return diskCapacityBytes;
   }

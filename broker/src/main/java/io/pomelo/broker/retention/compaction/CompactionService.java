@@ -1,0 +1,270 @@
+package io.pomelo.broker.retention.compaction;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.retention.measurement.DiskMeter;
+import io.pomelo.broker.retention.measurement.LiveRecords;
+import io.pomelo.broker.retention.policy.DiskPolicy;
+import io.pomelo.broker.retention.space.DiskUsage;
+import io.pomelo.protocol.RecoveryEvent;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.compaction.CompactedStore;
+import io.pomelo.storage.compaction.CompactionGoal;
+import io.pomelo.storage.compaction.CompactionPass;
+import io.pomelo.storage.compaction.CompactionPolicy;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when this replica compacts, and at what cost. Compaction is local and changes no
+ * replicated state.
+ */
+public final class CompactionService implements BrokerComponent {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CompactionService.class);
+
+  private static final double MIN_FREED_SHARE = 0.02;
+  private static final long CHECK_INTERVAL_MS = 20;
+  private static final long DELETION_DELAY_MS = 3000;
+
+  /**
+   * A log whose start has advanced this recently is expected to advance again without compaction.
+   */
+  private static final long RECENT_RELEASE_MS = 2000;
+
+  // After a pass that changed nothing, the next waits for a minimum and for a multiple of its
+  // duration.
+  private static final long MIN_RETRY_DELAY_MS = 250;
+  private static final int RETRY_DELAY_FACTOR = 4;
+
+  /** Multiplies that delay when the only purpose of a pass is to shrink the compacted files. */
+  private static final int MAINTENANCE_DELAY_FACTOR = 40;
+
+  /**
+   * Lets a deleted topic's transactions be rolled back, and one pass cover a series of deletions.
+   */
+  private static final long DELETION_PASS_DELAY_MS = 10_000;
+
+  /** Without a shortage, such a pass copies at most as much as it frees. */
+  private static final double DELETION_COPY_COST = 1;
+
+  /** Local: the position of a deletion whose pass this replica has not finished. */
+  private static final String DELETION_SECTION = "deletion-pass";
+
+  private static final long NO_PASS = Long.MAX_VALUE;
+
+  /** A live record that no replica can read fails each pass toward a required position. */
+  private static final long MAX_REQUIRED_DELAY_MS = 20_000;
+
+  /** A collected reference with its checksum, and their copies for sorting. */
+  private static final int REFERENCE_BYTES = 32;
+
+  private final BrokerContext context;
+  private final CompactedStore store;
+  private final LiveRecords liveRecords;
+  private final DiskUsage diskUsage;
+  private final DiskMeter meter;
+  private final CompactionThrottle throttle;
+
+  private @Nullable CompactionPass pass;
+  private long passStartMs;
+  private long passEndMs;
+  private long retryDelayMs;
+
+  /** The applied position of the latest maintenance pass. */
+  private long maintainedPosition = -1;
+
+  private long deletionPassMs = NO_PASS;
+
+  /** A pass that starts before this time is too early for the latest deletion. */
+  private long finalDeletionPassMs;
+
+  private long deletionPosition;
+  private boolean followsDeletion;
+  private long nextCheckMs;
+  private long releasedPosition;
+  private long releaseTimeMs;
+  private long requiredPosition;
+  private long requiredDelayMs;
+  private long nextRequiredPassMs;
+  private long deletionResumeMs = Long.MIN_VALUE;
+
+  public CompactionService(
+      BrokerContext context,
+      Checkpoint checkpoint,
+      CompactedStore store,
+      LiveRecords liveRecords,
+      DiskUsage diskUsage) {
+    this.context = context;
+    this.store = store;
+    this.liveRecords = liveRecords;
+    this.diskUsage = diskUsage;
+    meter = diskUsage.getMeter();
+    throttle = new CompactionThrottle(context, diskUsage);
+    nextCheckMs = readMonotonicMs();
+    passEndMs = nextCheckMs;
+    nextRequiredPassMs = nextCheckMs;
+    liveRecords.addDeletionListener(
+        () -> scheduleDeletionPass(context.dispatcher().getCommandPosition()));
+    ByteBuf section = checkpoint.getSection(DELETION_SECTION);
+    if (section != null) {
+      scheduleDeletionPass(section.readLong());
+    }
+    releaseTimeMs = nextCheckMs - RECENT_RELEASE_MS;
+  }
+
+  private void scheduleDeletionPass(long position) {
+    finalDeletionPassMs = readMonotonicMs() + DELETION_PASS_DELAY_MS;
+    deletionPassMs = Math.min(deletionPassMs, finalDeletionPassMs);
+    deletionPosition = position;
+  }
+
+  /** Compacts the log below {@code position}, even if that frees nothing. */
+  public void requireBoundary(long position) {
+    requiredPosition = Math.max(requiredPosition, position);
+  }
+
+  public boolean isCompacting() {
+    return pass != null;
+  }
+
+  /** Returns whether a pass needs both checkpoints to be above the records of a deleted topic. */
+  public boolean needsCheckpoint() {
+    return store.getOlderCheckpointPosition() < deletionPosition;
+  }
+
+  /** Keeps replaced files for a few more seconds. */
+  public void postponeDeletions() {
+    deletionResumeMs = readMonotonicMs() + DELETION_DELAY_MS;
+    store.setDeletionPaused(true);
+    diskUsage.setQueueDeletionPaused(true);
+  }
+
+  @Override
+  public void poll() {
+    long nowMs = readMonotonicMs();
+    diskUsage.setQueueDeletionPaused(nowMs < deletionResumeMs);
+    if (pass == null && nowMs >= nextCheckMs) {
+      store.setDeletionPaused(nowMs < deletionResumeMs);
+      nextCheckMs = nowMs + CHECK_INTERVAL_MS;
+      startPassIfDue(nowMs);
+    }
+    if (pass != null && pass.advancePass()) {
+      finishPass(nowMs);
+    }
+  }
+
+  @Override
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    store.captureCheckpoint(builder, context.dispatcher().getCommandPosition());
+    if (deletionPassMs != NO_PASS || (pass != null && followsDeletion)) {
+      context.addSection(builder, DELETION_SECTION, target -> target.writeLong(deletionPosition));
+    }
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  private void startPassIfDue(long nowMs) {
+    long startPosition = meter.getRetainedStartPosition();
+    if (startPosition > Math.max(releasedPosition, store.getBoundary())) {
+      releaseTimeMs = nowMs;
+    }
+    releasedPosition = startPosition;
+    // Until the originals of the previous pass are deleted, there may be no space for more copies.
+    if (store.needsCheckpoint() || nowMs - passEndMs < retryDelayMs) {
+      return;
+    }
+    followsDeletion = false;
+    DiskPolicy.CompactionLevel level =
+        DiskPolicy.findCompactionLevel(
+            meter.getRetainedShare(), nowMs - releaseTimeMs < RECENT_RELEASE_MS);
+    long appliedPosition = context.dispatcher().getCommandPosition();
+    if (level != null) {
+      startPass(
+          Math.max(requiredPosition, diskUsage.getSearchEndPosition()), level.copyCost(), nowMs);
+    } else if (requiredPosition > startPosition && nowMs >= nextRequiredPassMs) {
+      nextRequiredPassMs = nowMs + requiredDelayMs;
+      requiredDelayMs = Math.clamp(2 * requiredDelayMs, CHECK_INTERVAL_MS, MAX_REQUIRED_DELAY_MS);
+      startPass(requiredPosition, DiskPolicy.BASE_COPY_COST, nowMs);
+    } else if (store.hasDamagedFiles()) {
+      startPass(startPosition, DiskPolicy.BASE_COPY_COST, nowMs);
+    } else if (nowMs >= deletionPassMs && !needsCheckpoint()) {
+      deletionPassMs = nowMs < finalDeletionPassMs ? nowMs + DELETION_PASS_DELAY_MS : NO_PASS;
+      followsDeletion = true;
+      startPass(deletionPosition, DELETION_COPY_COST, nowMs);
+    } else if (store.getDiskBytes() > 0
+        && appliedPosition != maintainedPosition
+        && nowMs - passEndMs >= MAINTENANCE_DELAY_FACTOR * computeDelayMs()) {
+      maintainedPosition = appliedPosition;
+      startPass(startPosition, DiskPolicy.BASE_COPY_COST, nowMs);
+    }
+    if (level == null) {
+      diskUsage.endCopy();
+    }
+  }
+
+  private void startPass(long endPosition, double copyCost, long nowMs) {
+    long segmentSize = context.logRetention().getSegmentSize();
+    CompactionGoal goal =
+        new CompactionGoal(
+            releasedPosition,
+            requiredPosition,
+            Math.max(releasedPosition, Math.min(endPosition, store.getOlderCheckpointPosition())),
+            copyCost,
+            /* minFreedBytes= */ followsDeletion
+                ? segmentSize
+                : (long) (meter.getCapacityBytes() * MIN_FREED_SHARE),
+            /* maxCopiedBytes= */ Math.max(
+                segmentSize / 4,
+                DiskPolicy.computeCompactionSpaceBytes(
+                        meter.getUsedBytes(), meter.getCapacityBytes())
+                    / 2),
+            /* maxCopiedRecords= */ context.options().getCompactionMemoryBytes() / REFERENCE_BYTES,
+            /* fileBytes= */ segmentSize);
+    // No later pass would repeat a postponed one that follows a deletion.
+    throttle.setPostponingAllowed(!followsDeletion);
+    // A peer waits for the required position.
+    CompactionPolicy policy =
+        requiredPosition > releasedPosition ? CompactionPolicy.IMMEDIATE : throttle;
+    pass =
+        new CompactionPass(store, goal, policy, liveRecords::scanReferences, context.executors());
+    passStartMs = nowMs;
+  }
+
+  private void finishPass(long nowMs) {
+    pass = null;
+    passEndMs = nowMs;
+    boolean hasChanged = store.needsCheckpoint();
+    retryDelayMs = hasChanged ? 0 : computeDelayMs();
+    if (hasChanged) {
+      // The limits of one pass may have left work for the next.
+      maintainedPosition = -1;
+      requiredDelayMs = 0;
+      nextRequiredPassMs = nowMs;
+      if (followsDeletion) {
+        deletionPassMs = Math.min(deletionPassMs, nowMs);
+      }
+      LOGGER.info(
+          RecoveryEvent.LOG_COMPACTED.getMarker(),
+          "Compaction took {} ms; the log below position {} is reduced to {} bytes",
+          passEndMs - passStartMs,
+          store.getBoundary(),
+          store.getDiskBytes());
+    } else {
+      diskUsage.endCopy();
+    }
+  }
+
+  private long computeDelayMs() {
+    return Math.max(MIN_RETRY_DELAY_MS, RETRY_DELAY_FACTOR * (passEndMs - passStartMs));
+  }
+
+  private long readMonotonicMs() {
+    return context.clock().getMonotonicMs();
+  }
+}

@@ -1,0 +1,293 @@
+package io.pomelo.broker.retention.expiry;
+
+import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.broker.consumer.subscription.SubscriptionSynchronizer;
+import io.pomelo.broker.core.AgeCorrection;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.CommandType;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.retention.measurement.DiskMeter;
+import io.pomelo.broker.retention.measurement.LiveRecords;
+import io.pomelo.broker.retention.measurement.PendingSizeMeter;
+import io.pomelo.broker.retention.measurement.TopicSizeScan;
+import io.pomelo.broker.retention.policy.DropAllowances;
+import io.pomelo.broker.retention.policy.QuotaDecision;
+import io.pomelo.broker.retention.policy.QuotaPolicy;
+import io.pomelo.broker.retention.policy.QuotaViolation;
+import io.pomelo.broker.retention.policy.ReplayAllowances;
+import io.pomelo.broker.retention.policy.ReplaySize;
+import io.pomelo.broker.retention.space.BacklogQuotas;
+import io.pomelo.broker.retention.space.DiskUsage;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Schedules the scans of one term of leadership, and proposes their results. One scan runs at a
+ * time, and a topic size scan starts only after all earlier proposals are applied.
+ */
+final class RetentionProposer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RetentionProposer.class);
+
+  private static final long AGE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long RECLAIM_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long SIZE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Applies while no topic can be near a limit. */
+  private static final long MAX_SIZE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Topics are also measured this often while one disk budget of log is written. */
+  private static final int SIZE_SCANS_PER_BUDGET = 32;
+
+  private static final int REPLAY_UNITS_PER_BUDGET = 4096;
+
+  private final BrokerContext context;
+  private final AgeCorrection ageCorrection;
+  private final QueueTable queues;
+  private final ConsumerService consumers;
+  private final DiskUsage diskUsage;
+  private final BacklogQuotas quotas;
+  private final TopicSizeScan.Meters meters;
+  private final ReplayAllowances replays = new ReplayAllowances();
+  private final DropAllowances drops = new DropAllowances();
+  private final ReclaimPlanner reclaimPlanner;
+  private final PendingSizeMeter pendingSizes;
+
+  /** Whether {@link #pendingSizes} has changed since the last size scan began. */
+  private boolean havePendingSizesChanged;
+
+  private @Nullable SizeLimitPass sizeScan;
+  private @Nullable ExpiryScan expiryScan;
+
+  /** Whether the result of an expiry scan waits for the subscriptions of other broker groups. */
+  private boolean isAwaitingRound;
+
+  /** The {@link RetentionService#computePolicyVersion} at the start of the running scan. */
+  private long policyVersion;
+
+  private long metadataVersion;
+  private int formatVersion;
+  private long proposedPosition;
+  private long sizeScanPosition = -1;
+  private long sizeScanEndNanos;
+
+  /** What earlier expiry scans have found. It is valid while the policy version is unchanged. */
+  private long[] acknowledgedPositions = {};
+
+  private long acknowledgedPolicyVersion = -1;
+
+  // What the last size scan began with, and its result.
+  private long sizeScanPolicyVersion;
+  private long sizeScanPublishedBytes;
+  private long sizeScanCapacityBytes;
+  private long headroomBytes;
+  private boolean isDropQuotaNear;
+
+  private long expiryScanEndNanos;
+
+  RetentionProposer(
+      BrokerContext context,
+      QueueTable queues,
+      ConsumerService consumers,
+      DiskUsage diskUsage,
+      LiveRecords liveRecords,
+      BacklogQuotas quotas,
+      PendingSizeMeter pendingSizes,
+      AgeCorrection ageCorrection) {
+    this.context = context;
+    this.ageCorrection = ageCorrection;
+    this.queues = queues;
+    this.consumers = consumers;
+    this.diskUsage = diskUsage;
+    this.quotas = quotas;
+    this.pendingSizes = pendingSizes;
+    meters = new TopicSizeScan.Meters(queues);
+    for (TopicMetadata topic : queues.getMetadata().listTopics()) {
+      if (!quotas.refusesAllSends(topic.topicId())) {
+        replays.inheritTopic(topic.topicId());
+      }
+    }
+    quotas.getReplaySizes().forEach(replays::inheritReplay);
+    reclaimPlanner = new ReclaimPlanner(context, queues, consumers, diskUsage, liveRecords);
+    sizeScanCapacityBytes = getQuotaCapacityBytes();
+    expiryScanEndNanos = context.clock().getMonotonicNanos();
+    sizeScanEndNanos = expiryScanEndNanos;
+  }
+
+  void poll() {
+    reclaimPlanner.poll();
+    if (context.log().getFormatVersion() >= FormatVersion.V3) {
+      havePendingSizesChanged |=
+          pendingSizes.advanceMeasurement(
+              getQuotaCapacityBytes(),
+              diskUsage.getMeter().getRetainedBytes(),
+              quotas.hasViolations() || isDropQuotaNear);
+    }
+    long nowNanos = context.clock().getMonotonicNanos();
+    if (sizeScan == null && expiryScan == null && !isAwaitingRound) {
+      startScanIfDue(nowNanos);
+    }
+    QuotaDecision decision = sizeScan == null ? null : sizeScan.advancePass();
+    if (sizeScan != null && decision != null) {
+      finishSizeScan(decision, sizeScan.getCutoffs(), nowNanos);
+      sizeScan = null;
+      sizeScanEndNanos = nowNanos;
+    }
+    if (expiryScan != null && expiryScan.advance(context::requestPoll)) {
+      finishExpiryScan(expiryScan);
+      expiryScan = null;
+      expiryScanEndNanos = nowNanos;
+    }
+  }
+
+  /**
+   * A subscription that another group has created by now is copied before the proposal, and apply
+   * then skips its topic. A later subscription begins after these messages were due for expiry.
+   */
+  private void finishExpiryScan(ExpiryScan scan) {
+    SubscriptionSynchronizer synchronizer = consumers.getSynchronizer();
+    if (!scan.hasResult()) {
+      return;
+    }
+    if (!synchronizer.hasOtherGroups()) {
+      proposeExpiry(scan.getPositions());
+      return;
+    }
+    isAwaitingRound = true;
+    synchronizer.runAfterFullRound(
+        epoch -> {
+          isAwaitingRound = false;
+          scan.excludeTopics(topic -> !synchronizer.getHorizon().isConfirmed(topic, epoch));
+          if (scan.hasResult() && context.log().isLeader()) {
+            proposeExpiry(scan.getPositions());
+          }
+        });
+  }
+
+  private void proposeExpiry(long[] positions) {
+    ExpireCommand expiry = new ExpireCommand(policyVersion, positions);
+    proposedPosition =
+        formatVersion < FormatVersion.V2
+            ? context.proposer().proposeCommand(CommandType.EXPIRE_MESSAGES, expiry)
+            : context
+                .proposer()
+                .proposeCommand(
+                    CommandType.EXPIRE_UNCHANGED_TOPICS,
+                    body -> expiry.encode(body.writeLong(metadataVersion)));
+  }
+
+  private void startScanIfDue(long nowNanos) {
+    metadataVersion = queues.getMetadata().getVersion();
+    formatVersion = context.log().getFormatVersion();
+    policyVersion = RetentionService.computePolicyVersion(queues, consumers);
+    long appliedPosition = context.dispatcher().getCommandPosition();
+    long minAppliedBytes =
+        nowNanos - sizeScanEndNanos >= SIZE_SCAN_INTERVAL_NANOS
+            ? 1
+            : sizeScanCapacityBytes / SIZE_SCANS_PER_BUDGET;
+    boolean hasCapacityChanged =
+        Math.abs(getQuotaCapacityBytes() - sizeScanCapacityBytes)
+            > sizeScanCapacityBytes / SIZE_SCANS_PER_BUDGET;
+    if (!hasCapacityChanged
+        && !havePendingSizesChanged
+        && (appliedPosition - sizeScanPosition < minAppliedBytes
+            || areTopicsWithinLimits(nowNanos))) {
+      if (isExpiryScanDue(nowNanos)) {
+        startExpiryScan(new ExpiryScan.SizeCutoffs());
+      }
+    } else if (appliedPosition >= proposedPosition) {
+      havePendingSizesChanged = false;
+      sizeScanPosition = appliedPosition;
+      sizeScanPolicyVersion = policyVersion;
+      sizeScanPublishedBytes = queues.getTotalPublishedBytes();
+      sizeScanCapacityBytes = getQuotaCapacityBytes();
+      sizeScan = createSizePass();
+    }
+  }
+
+  private SizeLimitPass createSizePass() {
+    DiskMeter meter = diskUsage.getMeter();
+    return new SizeLimitPass(
+        context,
+        queues,
+        new TopicSizeScan(context, queues, consumers, meters),
+        new QuotaPolicy.GroupSizes(
+            meter.getBudgetBytes(),
+            sizeScanCapacityBytes,
+            meter.getRetainedBytes(),
+            pendingSizes.getSizes(),
+            pendingSizes.hasResult() ? List.of() : quotas.listPendingViolations()),
+        replays,
+        drops);
+  }
+
+  private long getQuotaCapacityBytes() {
+    return diskUsage.getGroupCapacity().getQuotaCapacityBytes();
+  }
+
+  /** Unless a topic or a subscription changes, no backlog grows by more than what is published. */
+  private boolean areTopicsWithinLimits(long nowNanos) {
+    return policyVersion == sizeScanPolicyVersion
+        && queues.getTotalPublishedBytes() - sizeScanPublishedBytes < headroomBytes / 2
+        && nowNanos - sizeScanEndNanos < MAX_SIZE_SCAN_INTERVAL_NANOS
+        && consumers.getSynchronizer().getHorizon().areAllGroupsConfirmed();
+  }
+
+  private boolean isExpiryScanDue(long nowNanos) {
+    long elapsedNanos = nowNanos - expiryScanEndNanos;
+    return elapsedNanos >= AGE_SCAN_INTERVAL_NANOS
+        || (elapsedNanos >= RECLAIM_SCAN_INTERVAL_NANOS && diskUsage.getExcessBytes() > 0);
+  }
+
+  private void finishSizeScan(
+      QuotaDecision decision, ExpiryScan.SizeCutoffs cutoffs, long nowNanos) {
+    headroomBytes = decision.headroomBytes();
+    isDropQuotaNear = decision.isDropQuotaNear();
+    List<QuotaViolation> violations = decision.violations();
+    if (!quotas.isEquivalentTo(violations)) {
+      violations.forEach(this::logIfNew);
+      proposedPosition = quotas.proposeViolations(violations);
+    }
+    List<ReplaySize> replaySizes =
+        replays.listReplaySizes(context.options().diskBudgetBytes() / REPLAY_UNITS_PER_BUDGET);
+    if (formatVersion >= FormatVersion.V3 && !replaySizes.equals(quotas.getReplaySizes())) {
+      proposedPosition = quotas.proposeReplaySizes(replaySizes);
+    }
+    if (!cutoffs.isEmpty() || isExpiryScanDue(nowNanos)) {
+      startExpiryScan(cutoffs);
+    }
+  }
+
+  private void logIfNew(QuotaViolation violation) {
+    TopicMetadata topic = queues.findTopicById(violation.topicId());
+    if (topic != null && quotas.findRefusalMessage(topic.topicId()) == null) {
+      LOGGER.warn("Refusing sends to topic {}: {}", topic.name(), violation.formatMessage());
+    }
+  }
+
+  private void startExpiryScan(ExpiryScan.SizeCutoffs sizeCutoffs) {
+    long nowMs = context.log().getMajorityWallTimeMs();
+    if (nowMs != Long.MIN_VALUE) {
+      ReclaimCutoffs reclaimCutoffs = reclaimPlanner.takeCutoffs();
+      // policyVersion precedes the size scan, during which a topic may have been created.
+      if (acknowledgedPolicyVersion != policyVersion
+          || acknowledgedPositions.length != queues.getRowLimit()) {
+        acknowledgedPolicyVersion = policyVersion;
+        acknowledgedPositions = new long[queues.getRowLimit()];
+      }
+      expiryScan =
+          new ExpiryScan(
+              queues,
+              consumers,
+              nowMs,
+              ageCorrection,
+              reclaimCutoffs,
+              sizeCutoffs,
+              acknowledgedPositions);
+    }
+  }
+}

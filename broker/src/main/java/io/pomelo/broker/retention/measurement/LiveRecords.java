@@ -1,0 +1,78 @@
+package io.pomelo.broker.retention.measurement;
+
+import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.timer.TimerService;
+import io.pomelo.broker.transaction.TransactionService;
+import io.pomelo.storage.compaction.CompactedStore;
+import io.pomelo.storage.compaction.ReferenceScan;
+import java.util.List;
+
+/**
+ * The records that the broker references: held messages, pending timers and unexpired index
+ * entries.
+ */
+public final class LiveRecords {
+  private final Dispatcher dispatcher;
+  private final TransactionService transactions;
+  private final TimerService timers;
+  private final QueueTable queues;
+  private final CompactedStore compacted;
+  private long releasedPosition;
+
+  public LiveRecords(
+      Dispatcher dispatcher,
+      TransactionService transactions,
+      TimerService timers,
+      QueueTable queues,
+      CompactedStore compacted) {
+    this.dispatcher = dispatcher;
+    this.transactions = transactions;
+    this.timers = timers;
+    this.queues = queues;
+    this.compacted = compacted;
+  }
+
+  /**
+   * Returns a lower bound of the positions of live records that are not compacted, or
+   * Long.MAX_VALUE.
+   */
+  public long getRetainedPosition() {
+    long lowestPosition =
+        Math.min(
+            queues.getLowestRecordPosition(),
+            Math.min(timers.getLowestPendingPosition(), transactions.getLowestHeldPosition()));
+    return Math.max(lowestPosition, compacted.getBoundary());
+  }
+
+  /**
+   * Returns a position that never decreases, below which only checkpoints and followers need the
+   * log.
+   */
+  long getReleasedPosition() {
+    long appliedPosition =
+        Math.max(dispatcher.getCommandPosition(), compacted.getOlderCheckpointPosition());
+    releasedPosition = Math.max(releasedPosition, Math.min(appliedPosition, getRetainedPosition()));
+    return releasedPosition;
+  }
+
+  public void addDeletionListener(Runnable listener) {
+    queues.addDeletionListener(_ -> listener.run());
+  }
+
+  public CompactedStore getCompactedStore() {
+    return compacted;
+  }
+
+  /** Scans the references of held messages and pending timers. */
+  public ReferenceScan scanHiddenReferences(long endPosition) {
+    return ReferenceScan.concatenateScans(
+        List.of(transactions::scanReferences, () -> timers.scanReferences(endPosition)));
+  }
+
+  /** Scans the sources in the one direction in which references move between them. */
+  public ReferenceScan scanReferences(long endPosition) {
+    return ReferenceScan.concatenateScans(
+        List.of(() -> scanHiddenReferences(endPosition), () -> queues.scanReferences(endPosition)));
+  }
+}

@@ -1,0 +1,34 @@
+package io.pomelo.broker.retention.measurement;
+
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * The size of a topic's unexpired messages in this group, from one offset in each queue.
+ *
+ * @param recordBytes a lower bound if an index was unreadable
+ * @param diskBytes {@code recordBytes} and an estimate of the index entries
+ * @param publishedBytes a counter of what the topic has received; only differences have a meaning
+ * @param minOffsetSum the sum of the offsets from which the queues were measured, expired or not
+ */
+public record MessageSizes(
+    long recordBytes,
+    long diskBytes,
+    long publishedBytes,
+    long minOffsetSum,
+    List<QueuePart> parts) {
+  /** The messages that one queue contributes. */
+  public record QueuePart(
+      int queueId, long firstOffset, long firstVisiblePosition, long byteCount) {}
+
+  /** Both measurements extend to the end of each queue, so the shorter part is in both. */
+  public long computeOverlapBytes(MessageSizes other) {
+    Long2LongHashMap bytesByQueueId = new Long2LongHashMap(0);
+    parts.stream()
+        .filter(part -> part.byteCount() > 0)
+        .forEach(part -> bytesByQueueId.put(part.queueId(), part.byteCount()));
+    return other.parts.stream()
+        .mapToLong(part -> Math.min(part.byteCount(), bytesByQueueId.get(part.queueId())))
+        .sum();
+  }
+}

@@ -1,0 +1,251 @@
+package io.pomelo.broker.retention.measurement;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.Wire;
+import io.pomelo.storage.compaction.ScanStatus;
+import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.index.IndexCursor;
+import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.queue.EntryBatch;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Measures the exact size of a queue's unexpired messages from some offset on, one queue at a time.
+ *
+ * <p>The index has no cumulative sizes, so the meter keeps sparse <i>marks</i> that have them, and
+ * reads entries only up to the first mark. A backlog that only grows needs no read. Marks are
+ * local, and the first measurement creates them. Fewer marks cost only reads.
+ */
+public final class QueueMeter implements IndexWalk {
+  private static final int MIN_MARK_DISTANCE = 16;
+  private static final int MAX_MARK_DISTANCE = 4096;
+
+  /** Is divided among the queues. An encoded mark takes about 8 bytes. */
+  private static final int TOTAL_MARK_COUNT = 1 << 19;
+
+  private static final int MIN_QUEUE_MARK_COUNT = 4;
+
+  /** Each measurement decodes all marks of its queue. */
+  private static final int MAX_QUEUE_MARK_COUNT = 1024;
+
+  /**
+   * A point between two entries.
+   *
+   * @param precedingBytes the size of the entries below {@code offset}, on the scale of {@link
+   *     QueueTable#getPublishedBytes}
+   * @param visiblePosition between the visible positions of the two entries, inclusive
+   */
+  private record Mark(long offset, long precedingBytes, long visiblePosition) {}
+
+  /** The first mark is at the first unexpired entry from {@code minOffset} on. */
+  private record MeasuredQueue(long minOffset, long minPosition, Deque<Mark> marks) {
+    private static final Mark ZERO_MARK = new Mark(0, 0, 0);
+
+    /** Stores differences. As objects, even two marks would exceed a queue's share of memory. */
+    byte[] encodeMarks(ByteBuf buffer) {
+      Wire.writeVarLong(buffer.clear(), minOffset);
+      Wire.writeVarLong(buffer, minPosition);
+      Mark previous = ZERO_MARK;
+      for (Mark mark : marks) {
+        Wire.writeVarLong(buffer, mark.offset() - previous.offset());
+        Wire.writeVarLong(buffer, mark.precedingBytes() - previous.precedingBytes());
+        Wire.writeVarLong(buffer, mark.visiblePosition() - previous.visiblePosition());
+        previous = mark;
+      }
+      return ByteBufUtil.getBytes(buffer);
+    }
+
+    static MeasuredQueue decodeMarks(ByteBuf source) {
+      MeasuredQueue queue =
+          new MeasuredQueue(Wire.readVarLong(source), Wire.readVarLong(source), new ArrayDeque<>());
+      for (Mark mark = ZERO_MARK; source.isReadable(); queue.marks().add(mark)) {
+        mark =
+            new Mark(
+                mark.offset() + Wire.readVarLong(source),
+                mark.precedingBytes() + Wire.readVarLong(source),
+                mark.visiblePosition() + Wire.readVarLong(source));
+      }
+      return queue;
+    }
+  }
+
+  private final QueueTable queues;
+  private final Int2ObjectHashMap<byte[]> measuredQueues = new Int2ObjectHashMap<>();
+  private final ByteBuf markBuffer = Unpooled.buffer();
+  private final IndexCursor cursor;
+  private long metadataVersion;
+
+  // The current measurement. The sizes in newMarks count from its first entry.
+  private final List<Mark> newMarks = new ArrayList<>();
+  private Deque<Mark> marks = new ArrayDeque<>();
+  private int queueId;
+  private long minOffset;
+  private long startPosition;
+  private long markDistance;
+  private long readBytes;
+  private long readCount;
+
+  public QueueMeter(QueueTable queues) {
+    this.queues = queues;
+    cursor = queues.getIndexStore().newCursor(MAX_MARK_DISTANCE);
+  }
+
+  /** Drops the marks of queues that no longer exist, which no measurement visits again. */
+  void removeDeletedQueues() {
+    if (metadataVersion != queues.getMetadata().getVersion()) {
+      metadataVersion = queues.getMetadata().getVersion();
+      if (measuredQueues.keySet().removeIfInt(id -> queues.findTopic(id) == null)) {
+        measuredQueues.compact();
+      }
+    }
+  }
+
+  /**
+   * Starts to measure the messages from {@code minOffset} and the visible position {@code
+   * minPosition}, or returns false if the result would be 0.
+   */
+  public boolean startMeasurement(int queueId, long minOffset, long minPosition) {
+    byte[] encoded = measuredQueues.remove(queueId);
+    long endOffset = queues.getIndexStore().getEndOffset(queueId);
+    if (minOffset >= endOffset
+        || !queues.hasRetainedMessages(queueId)
+        || queues.getLastVisiblePosition(queueId) < minPosition) {
+      return false;
+    }
+    MeasuredQueue previous =
+        encoded == null ? null : MeasuredQueue.decodeMarks(markBuffer.clear().writeBytes(encoded));
+    this.queueId = queueId;
+    this.minOffset = minOffset;
+    startPosition = Math.max(minPosition, queues.getExpiredPosition(queueId));
+    marks = previous == null ? new ArrayDeque<>() : previous.marks();
+    long startOffset =
+        previous == null
+                || minOffset < previous.minOffset()
+                || startPosition < previous.minPosition()
+            ? minOffset
+            : Math.max(minOffset, marks.getFirst().offset());
+    while (!marks.isEmpty()
+        && (marks.getFirst().offset() < startOffset
+            || marks.getFirst().visiblePosition() < startPosition)) {
+      startOffset = Math.max(startOffset, marks.removeFirst().offset());
+    }
+    if (marks.isEmpty() || endOffset - marks.getLast().offset() >= MAX_MARK_DISTANCE) {
+      marks.addLast(
+          new Mark(
+              endOffset,
+              queues.getPublishedBytes(queueId),
+              queues.getLastVisiblePosition(queueId)));
+    }
+    cursor.seekRange(queueId, startOffset, marks.getFirst().offset());
+    markDistance =
+        Math.max(
+            MAX_MARK_DISTANCE, (marks.getFirst().offset() - startOffset) / MAX_QUEUE_MARK_COUNT);
+    newMarks.clear();
+    readBytes = 0;
+    readCount = 0;
+    return true;
+  }
+
+  @Override
+  public ScanStatus runStep() throws IOException {
+    if (!cursor.tryLoad()) {
+      return ScanStatus.READING;
+    }
+    if (!cursor.hasEntry()) {
+      finishMeasurement();
+      return ScanStatus.COMPLETE;
+    }
+    if (cursor.getAttribute() >= startPosition) {
+      // Marks are densest at the start, where the next measurement is likely to begin.
+      if (readCount % markDistance == 0
+          || (readCount >= MIN_MARK_DISTANCE && Long.bitCount(readCount) == 1)) {
+        newMarks.add(new Mark(cursor.getOffset(), readBytes, cursor.getAttribute()));
+      }
+      readCount++;
+      readBytes += cursor.getSize();
+    }
+    cursor.nextEntry();
+    return ScanStatus.YIELDED;
+  }
+
+  /** Returns the result of the completed measurement. */
+  public long getMeasuredBytes() {
+    return queues.getPublishedBytes(queueId) - marks.getFirst().precedingBytes();
+  }
+
+  long getPublishedBytes(int queueId) {
+    return queues.getPublishedBytes(queueId);
+  }
+
+  /** Returns the count of messages that the completed measurement includes. */
+  long getMeasuredCount() {
+    return queues.getIndexStore().getEndOffset(queueId) - getFirstOffset();
+  }
+
+  /**
+   * Returns the size of those messages in the queue's index files. An unwritten entry that became
+   * visible below {@code oldPosition} is expected to stay until its tail is written with padding.
+   */
+  long estimateIndexBytes(long oldPosition) {
+    QueueIndexStore indexes = queues.getIndexStore();
+    long tailBytes =
+        Math.min(getMeasuredCount(), indexes.countUnwrittenEntries(queueId))
+            * EntryBatch.ENTRY_BYTES;
+    return indexes.estimateFileBytes(queueId, getFirstOffset())
+        + (getFirstVisiblePosition() < oldPosition ? Blocks.alignUp(tailBytes) : tailBytes);
+  }
+
+  /** Returns the offset of the first message that the completed measurement includes. */
+  long getFirstOffset() {
+    return marks.getFirst().offset();
+  }
+
+  /** Returns a lower bound of the visible position at {@link #getFirstOffset}. */
+  long getFirstVisiblePosition() {
+    return marks.getFirst().visiblePosition();
+  }
+
+  private void finishMeasurement() {
+    long baseBytes = marks.getFirst().precedingBytes() - readBytes;
+    for (Mark mark : newMarks.reversed()) {
+      marks.addFirst(
+          new Mark(mark.offset(), baseBytes + mark.precedingBytes(), mark.visiblePosition()));
+    }
+    limitMarks(
+        Math.clamp(
+            TOTAL_MARK_COUNT / Math.max(1, queues.getRowLimit()),
+            MIN_QUEUE_MARK_COUNT,
+            MAX_QUEUE_MARK_COUNT));
+    measuredQueues.put(
+        queueId, new MeasuredQueue(minOffset, startPosition, marks).encodeMarks(markBuffer));
+  }
+
+  /** Keeps both ends, and between them marks whose distances from the first grow geometrically. */
+  private void limitMarks(int maxCount) {
+    if (marks.size() <= maxCount) {
+      return;
+    }
+    Mark first = marks.removeFirst();
+    Mark last = marks.removeLast();
+    double ratio = StrictMath.pow((double) (last.offset() - first.offset()), 1.0 / (maxCount - 1));
+    Deque<Mark> keptMarks = new ArrayDeque<>(List.of(first));
+    double minDistance = ratio;
+    for (Mark mark : marks) {
+      double distance = (double) (mark.offset() - first.offset());
+      if (distance >= minDistance) {
+        keptMarks.add(mark);
+        minDistance = distance * ratio;
+      }
+    }
+    keptMarks.add(last);
+    marks = keptMarks;
+  }
+}

@@ -1,0 +1,130 @@
+package io.pomelo.broker.retention.measurement;
+
+import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.broker.consumer.state.SubscriptionSummary;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.storage.queue.QueueLimits;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One measurement of all topics' {@link TopicSizes} on the leader, which spans many polls. */
+public final class TopicSizeScan {
+  /**
+   * The age up to which a backlog that is being read counts as young. On a small disk, the messages
+   * between two offset commits can exceed the automatic quota, and should cause only backpressure.
+   */
+  static final long YOUNG_BACKLOG_MS = 5000;
+
+  /** The meters of one term of leadership. */
+  public record Meters(QueueMeter backlog, QueueMeter retained, QueueMeter reserved) {
+    public Meters(QueueTable queues) {
+      this(new QueueMeter(queues), new QueueMeter(queues), new QueueMeter(queues));
+    }
+  }
+
+  private record MeasuredTopic(
+      TopicMetadata topic,
+      TopicMeasurement backlog,
+      @Nullable TopicMeasurement retained,
+      @Nullable TopicMeasurement reserved) {}
+
+  private final BrokerContext context;
+  private final QueueTable queues;
+  private final ConsumerService consumers;
+  private final WalkQueue walks = new WalkQueue();
+  private final List<MeasuredTopic> topics = new ArrayList<>();
+
+  /** A message that became visible below it is not young. */
+  private final long oldPosition;
+
+  public TopicSizeScan(
+      BrokerContext context, QueueTable queues, ConsumerService consumers, Meters meters) {
+    this.context = context;
+    this.queues = queues;
+    this.consumers = consumers;
+    oldPosition = findPositionByAge(YOUNG_BACKLOG_MS);
+    meters.backlog().removeDeletedQueues();
+    meters.retained().removeDeletedQueues();
+    meters.reserved().removeDeletedQueues();
+    for (TopicMetadata topic : queues.getMetadata().listTopics()) {
+      long unconfirmedMs = consumers.getSynchronizer().getHorizon().getUnconfirmedMs(topic);
+      topics.add(
+          new MeasuredTopic(
+              topic,
+              addMeasurement(topic, meters.backlog(), this::getBacklogOffset, 0),
+              topic.config().retentionBytes() > 0
+                  ? addMeasurement(topic, meters.retained(), _ -> 0, 0)
+                  : null,
+              unconfirmedMs > YOUNG_BACKLOG_MS
+                  ? addMeasurement(
+                      topic, meters.reserved(), _ -> 0, findPositionByAge(unconfirmedMs))
+                  : null));
+    }
+  }
+
+  /** Does a bounded amount of work, and returns whether the measurement is complete. */
+  public boolean advanceScan() {
+    return walks.advanceWalks(context::requestPoll);
+  }
+
+  /** Returns the result of the completed measurement, by topic name. */
+  public List<TopicSizes> listSizes() {
+    return topics.stream().map(this::createSizes).toList();
+  }
+
+  private long findPositionByAge(long ageMs) {
+    return queues
+        .getTimeline()
+        .findPositionByTime(context.dispatcher().getCommandTimestampMs() - ageMs);
+  }
+
+  private long getBacklogOffset(int queueId) {
+    return Math.max(0, consumers.getLowestUnacknowledgedOffset(queueId));
+  }
+
+  private TopicMeasurement addMeasurement(
+      TopicMetadata topic, QueueMeter meter, IntToLongFunction minOffsets, long minPosition) {
+    TopicMeasurement measurement =
+        new TopicMeasurement(topic, context.groupId(), meter, minOffsets, minPosition, oldPosition);
+    walks.addWalk(measurement);
+    return measurement;
+  }
+
+  private TopicSizes createSizes(MeasuredTopic measured) {
+    TopicMetadata topic = measured.topic();
+    long maxJournalBytes =
+        QueueLimits.computeMaxJournalBytes(context.options().getIndexMemoryBytes());
+    MessageSizes backlog = measured.backlog().createSizes(maxJournalBytes);
+    Optional<MessageSizes.QueuePart> largest =
+        backlog.parts().stream().max(Comparator.comparingLong(MessageSizes.QueuePart::byteCount));
+    Optional<SubscriptionSummary> slowest =
+        largest.flatMap(part -> consumers.findSlowestSubscription(part.queueId()));
+    return new TopicSizes(
+        topic.topicId(),
+        topic.config(),
+        backlog,
+        measured.retained() == null ? null : measured.retained().createSizes(maxJournalBytes),
+        measured.reserved() == null ? null : measured.reserved().createSizes(maxJournalBytes),
+        slowest.map(SubscriptionSummary::consumerGroup).orElse(""),
+        slowest.filter(SubscriptionSummary::hasMembers).isPresent()
+            && largest.orElseThrow().firstVisiblePosition() >= oldPosition,
+        topic.sealedRanges().isEmpty() ? 0 : estimateAcknowledgedBytes(backlog),
+        consumers.getHoldMonitor().getReleaseAgeMs(topic.topicId()));
+  }
+
+  private long estimateAcknowledgedBytes(MessageSizes backlog) {
+    return (long)
+        backlog.parts().stream()
+            .mapToDouble(
+                part ->
+                    (double) part.byteCount()
+                        * consumers.getAcknowledgedShare(part.queueId(), part.firstOffset()))
+            .sum();
+  }
+}

@@ -1,0 +1,29 @@
+package io.pomelo.broker.retention.measurement;
+
+import io.pomelo.protocol.metadata.TopicConfig;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the size limits of one topic depend on.
+ *
+ * @param backlog in each queue, the unexpired messages from the first one that a subscription has
+ *     not acknowledged, or all of them if it has no subscription
+ * @param retained all unexpired messages; null without a {@code retention-size}
+ * @param reserved the messages since another broker group's outage stopped the topic's expiry; null
+ *     without such an outage
+ * @param slowestGroup the consumer group that is furthest behind in the largest queue of the
+ *     backlog; empty if there is none
+ * @param isBacklogYoung whether that group is running, and that queue's backlog is recent
+ * @param acknowledgedBacklogBytes the acknowledged part of the backlog; 0 without sealed queues
+ * @param releaseAgeMs the time since messages could last wait for a sealed queue's transaction
+ */
+public record TopicSizes(
+    int topicId,
+    TopicConfig config,
+    MessageSizes backlog,
+    @Nullable MessageSizes retained,
+    @Nullable MessageSizes reserved,
+    String slowestGroup,
+    boolean isBacklogYoung,
+    long acknowledgedBacklogBytes,
+    long releaseAgeMs) {}
