@@ -9,6 +9,7 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
@@ -24,7 +25,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProducerServiceTest {
   @AutoClose private final BrokerFixture fixture = new BrokerFixture();
@@ -46,10 +47,9 @@ class ProducerServiceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 32768, NONE", "2, 32769, LIMIT_EXCEEDED", "3, 49152, NONE"})
-  void largerPropertiesOfCopiesNeedFormatVersion3(
-      int formatVersion, int propertiesBytes, ErrorCode expected) {
-    BrokerFixture broker = new BrokerFixture(BrokerFixture.DEFAULT_OPTIONS, 0, formatVersion);
+  @ValueSource(ints = {Limits.MAX_PROPERTIES_BYTES + 1, Limits.MAX_COPY_PROPERTIES_BYTES})
+  void copiesMayHaveLargerProperties(int propertiesBytes) {
+    BrokerFixture broker = new BrokerFixture(BrokerFixture.DEFAULT_OPTIONS, 0, FormatVersion.V3);
     int queueId = broker.createTopic("copies", 1).queueRanges().getFirst().firstQueueId();
     TestProducer sender = broker.newProducer("");
     RecordContent content =
@@ -66,7 +66,7 @@ class ProducerServiceTest {
           content.writeRecord(target, queueId, 0, MessageRecord.NOT_DELAYED, 0);
         };
 
-    assertThat(sender.executeBatch(batch).errorCode()).isEqualTo(expected);
+    assertThat(sender.executeBatch(batch).errorCode()).isEqualTo(ErrorCode.NONE);
   }
 
   @Test
