@@ -12,6 +12,7 @@ import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.core.GroupRequests;
 import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.broker.core.RecordIds;
+import io.pomelo.broker.growth.SubscriptionMover;
 import io.pomelo.broker.inspection.InspectionService;
 import io.pomelo.broker.inspection.KeyUsageTracker;
 import io.pomelo.broker.memory.MemoryBudgets;
@@ -137,6 +138,7 @@ public final class Broker implements StateMachine, RequestHandler {
     backlog = new ReplicaBacklog(context, timers::getFiringLagMs);
     consumers = new ConsumerService(context, checkpoint, queues, backlog);
     new NewConsumerMarks().registerHandlers(dispatcher);
+    SubscriptionMover subscriptionMover = new SubscriptionMover(context, consumers);
     migration = new SealMigration(context, queues, transactions, timers, consumers);
     sessions = new SessionTable(context, checkpoint, transactions);
     liveRecords = new LiveRecords(dispatcher, transactions, timers, queues, compacted);
@@ -177,6 +179,7 @@ public final class Broker implements StateMachine, RequestHandler {
             keyUsage,
             consumers,
             new InspectionService(context, queues, timers, transactions, consumers),
+            subscriptionMover,
             migration,
             new RetentionService(
                 context,

@@ -90,6 +90,10 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     return groups;
   }
 
+  public SelfAssignmentService getSelfAssignments() {
+    return selfAssignments;
+  }
+
   public SubscriptionEditor getEditor() {
     return coordinator.getEditor();
   }

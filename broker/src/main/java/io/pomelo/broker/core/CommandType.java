@@ -72,6 +72,10 @@ public final class CommandType {
   /** The body is a BeginLeaveRequest. */
   public static final int BEGIN_LEAVE = 208;
 
+  public static final int UPDATE_KEY_LEASES = 122;
+  public static final int EXPIRE_KEY_LEASES = 123;
+  public static final int DRAIN_QUEUES = 124;
+
   /** The body is a SuspendAssignmentsRequest. */
   public static final int SUSPEND_ASSIGNMENTS = 210;
 

@@ -119,9 +119,7 @@ final class KeyReplayService {
     state
         .getMigration()
         .onSkipping(subscription, Action.RESET, start, /* renewsAssignment= */ true, () -> false);
-    subscription.setProgress(slot, new QueueProgress(progress.watermark(), List.of()));
-    // The merge keeps the lowest ranges for which the consumer group has memory.
-    subscription.mergeProgress(slot, progress.watermark(), progress.ranges(), FormatVersion.V3);
+    subscription.setProgressWithinLimit(slot, progress);
     directory.incrementSubscriptionVersion(id.topicId());
     if (replacement.isReset()) {
       subscription.getSelfAssignment().markReset(start.queueId());

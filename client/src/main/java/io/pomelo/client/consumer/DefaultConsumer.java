@@ -13,6 +13,7 @@ import io.pomelo.client.consumer.options.ConsumerOptions;
 import io.pomelo.client.consumer.options.Deadline;
 import io.pomelo.client.consumer.options.SubscribedTopic;
 import io.pomelo.client.consumer.pool.HandlerPool;
+import io.pomelo.client.consumer.queue.StoppingAssignments;
 import io.pomelo.client.consumer.reader.QueueReader;
 import io.pomelo.client.consumer.retry.FailureHandler;
 import io.pomelo.client.consumer.source.MessageSource;
@@ -48,12 +49,6 @@ final class DefaultConsumer implements Consumer {
    */
   static final Duration HUNG_CALL_CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
-  /**
-   * A closing consumer then serves the queues that it cannot release, or their timers would be
-   * late.
-   */
-  private static final Duration MAX_CLOSING_PAUSE = Duration.ofSeconds(3);
-
   private static final Logger LOGGER = LoggerFactory.getLogger(DefaultConsumer.class);
 
   private final ClusterClient cluster;
@@ -70,14 +65,12 @@ final class DefaultConsumer implements Consumer {
   private final Deadline startDeadline;
   private final Deadline closeDeadline;
   private final Deadline hungCallDeadline;
-  private final Deadline closingPauseEnd;
   private final ResourceRegistry.Resource registration = this::closeQuietly;
 
   /** Whether the application has asked for the termination. If not, a failure is logged. */
   private volatile boolean terminationObserved;
 
   private boolean closing;
-  private long closeStartNanos;
   private @Nullable Throwable terminationCause;
 
   /** Call this on the event loop. */
@@ -101,7 +94,6 @@ final class DefaultConsumer implements Consumer {
     this.closeDeadline = new Deadline(runtime.getClock());
     this.hungCallDeadline = new Deadline(runtime.getClock());
 
-    this.closingPauseEnd = new Deadline(runtime.getClock());
     this.handlerPool =
         new HandlerPool(options, handler, runtime.getClock(), runtime, this::requestStop);
 
@@ -115,6 +107,7 @@ final class DefaultConsumer implements Consumer {
             streamIds,
             handlerPool,
             failureHandler,
+            new StoppingAssignments(runtime.getClock()),
             this::requestStop);
     this.sourceSet =
         new SourceSet(context, topics, options.isReader() ? QueueReader::new : GroupMember::new);
@@ -184,8 +177,7 @@ final class DefaultConsumer implements Consumer {
       closing = true;
       closeDeadline.setAfter(options.closeTimeout());
       hungCallDeadline.setAfter(HUNG_CALL_CLOSE_TIMEOUT);
-      closingPauseEnd.setAfter(MAX_CLOSING_PAUSE);
-      closeStartNanos = runtime.getClock().getMonotonicNanos();
+
       sourceSet.beginClose();
     }
   }
@@ -209,16 +201,12 @@ final class DefaultConsumer implements Consumer {
     handlerPool.poll();
     if (!closing) {
       sourceSet.followLayouts();
-    } else if (!mayCallReturnBeforeCloseTimeout()) {
-      handlerPool.markStopped();
-    } else if (closingPauseEnd.hasPassed()) {
-      handlerPool.resumeCalls();
     }
     Collection<MessageSource> sources = sourceSet.listSources();
-    sources.forEach(MessageSource::poll);
+    sourceSet.pollSources();
     if (closing) {
       // The sources' deadlines are later than this one, so it is checked after them.
-      boolean isClosed = sources.stream().allMatch(MessageSource::isClosed);
+      boolean isClosed = sourceSet.isClosed();
       if (closeDeadline.hasPassed()
           || (hungCallDeadline.hasPassed()
               && handlerPool.hasOnlyCallsOlderThan(options.closeTimeout()))) {
@@ -235,18 +223,6 @@ final class DefaultConsumer implements Consumer {
     } else if (!startTime.hasReturned()) {
       checkStart();
     }
-  }
-
-  /**
-   * Returns whether a call that starts now, and takes as long as a recent one, is not interrupted.
-   */
-  private boolean mayCallReturnBeforeCloseTimeout() {
-    return !options
-        .closeTimeout()
-        .minusNanos(runtime.getClock().getMonotonicNanos() - closeStartNanos)
-        .minus(handlerPool.getLongestRecentCall())
-        .minus(HUNG_CALL_CLOSE_TIMEOUT)
-        .isNegative();
   }
 
   private void abandonCalls() {

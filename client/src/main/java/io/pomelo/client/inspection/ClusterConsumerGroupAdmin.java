@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Reads and changes a subscription in each broker group that holds a part of it. */
 public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
@@ -83,6 +84,45 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
 
   @Override
   public CompletableFuture<ResetPlan> planResetAsync(
+      String consumerGroup, String topicName, ResetTarget target) {
+    return planStableReset(
+        () -> planQueues(consumerGroup, topicName, target), LeaderRequests.MAX_LAYOUT_POLLS);
+  }
+
+  /**
+   * Plans again if a split or a move has overtaken {@code planning}. The plan would lack a queue,
+   * or have an offset of a split queue that does not fit its other keys.
+   */
+  private CompletableFuture<ResetPlan> planStableReset(
+      Supplier<CompletableFuture<ResetPlan>> planning, int remainingAttemptCount) {
+    return planning
+        .get()
+        .thenCompose(
+            plan ->
+                requests
+                    .loadView()
+                    .thenCompose(
+                        view -> {
+                          TopicMetadata current = view.getMetadata().getTopic(plan.topic().name());
+                          if (current.queueRanges().equals(plan.topic().queueRanges())
+                              && plan.queues().size() >= current.getQueueCount()) {
+                            return CompletableFuture.completedFuture(plan);
+                          }
+                          if (remainingAttemptCount == 0) {
+                            throw new PomeloException(
+                                ErrorCode.METADATA_STALE,
+                                "the queues of topic '"
+                                    + current.name()
+                                    + "' are being split or moved; plan the reset again");
+                          }
+                          return requests
+                              .supplyAfter(LeaderRequests.LAYOUT_POLL_INTERVAL, runtime -> true)
+                              .thenCompose(
+                                  elapsed -> planStableReset(planning, remainingAttemptCount - 1));
+                        }));
+  }
+
+  private CompletableFuture<ResetPlan> planQueues(
       String consumerGroup, String topicName, ResetTarget target) {
     return requests
         .loadView(topicName)

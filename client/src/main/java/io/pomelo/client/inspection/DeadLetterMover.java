@@ -413,7 +413,7 @@ final class DeadLetterMover {
                 /* createsSubscription= */ subscriber.equals(RESOLVING_GROUP),
                 Action.ACKNOWLEDGE,
                 offsets,
-                ChangeProgressRequest.ANY_LAYOUT));
+                topic.layoutVersion()));
   }
 
   /** Omits the offsets in {@code changedQueues}, and adds the queues of each successful request. */

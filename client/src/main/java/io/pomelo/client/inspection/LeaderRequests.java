@@ -43,10 +43,10 @@ public final class LeaderRequests {
   /** Leaves part of a leader's limit on concurrent searches to other clients. */
   private static final int MAX_CONCURRENCY = 12;
 
-  private static final Duration LAYOUT_POLL_INTERVAL = Duration.ofMillis(100);
+  static final Duration LAYOUT_POLL_INTERVAL = Duration.ofMillis(100);
 
   /** The controller publishes a move after its source has handed the shard over. */
-  private static final int MAX_LAYOUT_POLLS = 50;
+  static final int MAX_LAYOUT_POLLS = 50;
 
   /** Each attempt but the last has met an election, a lost response or a concurrent change. */
   private static final int MAX_FENCED_ATTEMPTS = 32;
@@ -145,7 +145,7 @@ public final class LeaderRequests {
               if (current == null || remainingPollCount == 0) {
                 return CompletableFuture.failedFuture(refusal);
               }
-              return current.hasQueueOpenedAfter(topic.layoutVersion())
+              return !current.queueRanges().equals(topic.queueRanges())
                   ? CompletableFuture.completedFuture(current)
                   : supplyAfter(LAYOUT_POLL_INTERVAL, runtime -> true)
                       .thenCompose(

@@ -20,7 +20,8 @@ class GroupMemberTest {
   private final ScriptedBrokerGroup brokers = fixture.brokers;
 
   @Test
-  void revokedQueueIsReleasedOnlyAfterItsRunningHandlerReturns() {
+  void revokedQueueIsReleasedOnlyAfterItsRunningHandlerReturnsWithoutKeyLeases() {
+    brokers.disableKeyLeases();
     AtomicBoolean grantedWhileRunning = new AtomicBoolean();
     Consumer consumer =
         fixture.startConsumer(

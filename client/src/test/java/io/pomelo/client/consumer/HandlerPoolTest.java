@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.protocol.Clock;
-import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
 import java.time.Duration;
 import java.util.List;
@@ -118,7 +117,7 @@ class HandlerPoolTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void closingConsumerServesTheOtherKeysInTheQueueOfAHungCall(boolean callReturns) {
+  void closingConsumerKeepsOnlyTheKeyOfAHungCall(boolean callReturns) {
     CountDownLatch release = new CountDownLatch(1);
     List<String> startedBodies = new CopyOnWriteArrayList<>();
     Consumer consumer =
@@ -136,16 +135,13 @@ class HandlerPoolTest {
     CompletableFuture<Void> termination = consumer.closeAsync();
     fixture.appendMessages("a2", "b1");
     fixture.brokers.appendMessage(1, "c", "", "c1");
-    fixture.advanceMs(2900);
-    assertThat(startedBodies).containsExactly("a-hung");
-    fixture.advanceMs(600);
-    await().until(() -> startedBodies.contains("b1") && executor.getActiveCount() == 1);
+    fixture.advanceMs(1000);
+    assertThat(fixture.brokers.isGranted(0)).isFalse();
+    assertThat(fixture.brokers.isGranted(1)).isFalse();
 
     // The lease of the last heartbeat before the close has ended by then.
-    fixture.advanceMs(2000);
-    fixture.appendMessages("d1");
-    fixture.advanceMs(100);
-    await().until(() -> startedBodies.contains("d1") && executor.getActiveCount() == 1);
+    fixture.advanceMs(5000);
+    assertThat(fixture.brokers.getLeasedKeys(0).keyHashes()).hasSize(1);
 
     if (callReturns) {
       release.countDown();
@@ -154,9 +150,9 @@ class HandlerPoolTest {
     fixture.advanceUntil(termination::isDone);
 
     assertThat(termination.isCompletedExceptionally()).isEqualTo(!callReturns);
-    assertThat(startedBodies).containsExactly("a-hung", "b1", "d1");
+    assertThat(startedBodies).containsExactly("a-hung");
     assertThat(fixture.brokers.getProgress(0))
-        .isEqualTo(new QueueProgress(callReturns ? 1 : 0, List.of(new OffsetRange(2, 4))));
+        .isEqualTo(new QueueProgress(callReturns ? 1 : 0, List.of()));
   }
 
   @Test

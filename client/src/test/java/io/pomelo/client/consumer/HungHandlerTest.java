@@ -5,8 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.pomelo.client.Consumer;
-import io.pomelo.protocol.ExpectedFailure;
-import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.consumer.LeasedKeys;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.inspection.BlockingMessage;
 import java.time.Duration;
@@ -37,26 +36,43 @@ class HungHandlerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 3000})
-  void revokedQueueServesOtherKeysUntilTheCallReturns(int revocationDelayMs) {
+  void revokedQueueKeepsOnlyTheKeyOfTheCallUntilItReturns(int revocationDelayMs) {
     runDuringHungCall(
         () -> {
           fixture.advanceMs(revocationDelayMs);
           brokers.revokeQueue(0);
           fixture.advanceMs(600);
+          assertThat(brokers.isGranted(0)).isFalse();
+          assertThat(brokers.getLeasedKeys(0).keyHashes()).hasSize(1);
+
+          brokers.assignQueue(0);
           fixture.appendMessages("b1", "a2", "b2");
           fixture.advanceMs(1500);
           assertThat(fixture.listHandledBodies()).containsExactly("a1", "b1", "b2");
-          assertThat(brokers.isGranted(0)).isTrue();
         });
 
-    assertThat(fixture.listHandledBodies()).containsExactly("a1", "b1", "b2", "a-hung");
-    assertThat(brokers.isGranted(0)).isFalse();
-    assertThat(brokers.getProgress(0))
-        .isEqualTo(new QueueProgress(3, List.of(new OffsetRange(4, 5))));
+    assertThat(fixture.listHandledBodies()).containsExactly("a1", "b1", "b2", "a-hung", "a2");
+    assertThat(brokers.getLeasedKeys(0)).isEqualTo(LeasedKeys.NONE);
+    assertThat(brokers.getProgress(0)).isEqualTo(new QueueProgress(5, List.of()));
   }
 
   @Test
-  @ExpectedFailure(bug = "client-slow-call-idles-moving-queue", message = "handled within 5 s")
+  void operatorEndsACallUnderAKeyLease() {
+    runDuringHungCall(
+        () -> {
+          brokers.revokeQueue(0);
+          fixture.advanceMs(7000);
+          assertThat(brokers.listBlockingMessages())
+              .map(BlockingMessage::offset)
+              .containsExactly(1L);
+
+          brokers.skipBlockingMessage("a");
+          fixture.advanceMs(2000);
+          assertThat(brokers.getLeasedKeys(0)).isEqualTo(LeasedKeys.NONE);
+        });
+  }
+
+  @Test
   void revokedQueueServesOtherKeysAfterSlowCallsHaveReturned() {
     runDuringHungCall(
         () -> {
@@ -69,7 +85,6 @@ class HungHandlerTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "client-slow-call-idles-moving-queue", message = "handled within 5 s")
   void closeByAHandlerDoesNotIdleTheQueueOfAHungCall() {
     runDuringHungCall(
         () -> {
@@ -197,7 +212,6 @@ class HungHandlerTest {
 
     runDuringHungCall(
         () -> {
-          // A close by the handler itself would resume no calls.
           CompletableFuture.supplyAsync(
                   () -> consumer.closeAsync().isDone(), task -> new Thread(task).start())
               .join();

@@ -10,6 +10,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
+import io.pomelo.protocol.consumer.BeginLeaveRequest;
 import io.pomelo.protocol.consumer.CloseStreamRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.CommitProgressResponse;
@@ -17,12 +18,16 @@ import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
+import io.pomelo.protocol.consumer.KeyLeaseStatus;
+import io.pomelo.protocol.consumer.LeasedKeys;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.OpenStreamRequest;
 import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.consumer.QueueCommit;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.consumer.QueueRestriction;
+import io.pomelo.protocol.consumer.UpdateKeyLeasesRequest;
 import io.pomelo.protocol.consumer.UpdateStreamRequest;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
@@ -75,6 +80,8 @@ final class ScriptedBrokerGroup {
     int epoch;
     boolean granted;
     boolean revoked;
+    LeasedKeys leasedKeys = LeasedKeys.NONE;
+    int leaseEpoch;
   }
 
   private static final class Stream {
@@ -100,6 +107,7 @@ final class ScriptedBrokerGroup {
   private long membershipId;
   private boolean joined;
   private boolean refusesJoins;
+  private boolean supportsKeyLeases = true;
   private int version;
 
   private int fetchIgnoringNodeId = -1;
@@ -184,6 +192,15 @@ final class ScriptedBrokerGroup {
     return queues.get(queueId).granted;
   }
 
+  LeasedKeys getLeasedKeys(int queueId) {
+    return queues.get(queueId).leasedKeys;
+  }
+
+  /** Makes the group answer as release 0.3 does. */
+  void disableKeyLeases() {
+    supportsKeyLeases = false;
+  }
+
   boolean hasMember() {
     return joined;
   }
@@ -221,6 +238,7 @@ final class ScriptedBrokerGroup {
   void endMembership() {
     joined = false;
     queues.forEach(queue -> queue.granted = false);
+    queues.forEach(queue -> queue.leasedKeys = LeasedKeys.NONE);
   }
 
   /** Returns the running nodes that have a stream with queues. */
@@ -335,7 +353,44 @@ final class ScriptedBrokerGroup {
             .toList(),
         ownedIds.stream().filter(id -> queues.get(id).revoked).toList(),
         List.of(),
-        /* metadataVersion= */ 0);
+        /* metadataVersion= */ 0,
+        supportsKeyLeases
+            ? new KeyLeaseStatus(
+                true,
+                true,
+                ownedIds.stream()
+                    .map(
+                        id ->
+                            new QueueRestriction(
+                                id, queues.get(id).epoch, getLeasedKeys(id), getProgress(id)))
+                    .toList(),
+                List.of(),
+                List.of())
+            : null);
+  }
+
+  private void updateLeases(UpdateKeyLeasesRequest request) {
+    checkMembership(request.membershipId());
+    for (UpdateKeyLeasesRequest.Report report : request.reports()) {
+      StoredQueue queue = queues.get(report.assignment().queueId());
+      int epoch = report.assignment().epoch();
+      if (queue.granted && queue.revoked && queue.epoch == epoch) {
+        queue.granted = false;
+        queue.leaseEpoch = epoch;
+        queue.leasedKeys = queue.leasedKeys.mergeWith(report.runningKeys());
+      }
+      if (queue.leaseEpoch == epoch) {
+        queue.leasedKeys = queue.leasedKeys.intersectWith(report.runningKeys());
+        queue.progress = queue.progress.mergeWith(report.progress());
+      }
+    }
+  }
+
+  private void beginLeave(BeginLeaveRequest request) {
+    for (int queueId = 0; queueId < QUEUE_COUNT; queueId++) {
+      queues.get(queueId).granted &= request.retainedQueueIds().contains(queueId);
+      revokeQueue(queueId);
+    }
   }
 
   private CommitProgressResponse commitProgress(CommitProgressRequest request) {
@@ -433,9 +488,8 @@ final class ScriptedBrokerGroup {
     private void handleCommand(Request request, ByteBuf body) {
       switch (request.type()) {
         case LEAVE_GROUP -> endMembership();
-        case BEGIN_LEAVE ->
-            throw new PomeloException(
-                ErrorCode.UNSUPPORTED_REQUEST, "the group is at format version 1");
+        case BEGIN_LEAVE -> beginLeave(BeginLeaveRequest.decode(body));
+        case UPDATE_KEY_LEASES -> updateLeases(UpdateKeyLeasesRequest.decode(body));
         case OPEN_STREAM ->
             streamsByNodeId.put(
                 nodeId,

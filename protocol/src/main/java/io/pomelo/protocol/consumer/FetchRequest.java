@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.HashRange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * FETCH: reads part of one queue from any replica, without waiting for new messages. The response
@@ -20,6 +22,8 @@ import io.pomelo.protocol.Wire;
  * @param keyHash {@link KeyHash#NO_KEY} for all messages; otherwise other keys become gaps. The
  *     broker compares 32 bits of the hash, so the client must compare keys.
  * @param maxBytes the response ends with the record that reaches this size; the broker may use less
+ * @param hashRange null, or the range that the queue must have; otherwise the error is
+ *     METADATA_STALE. After a split, a reader would take the keys of other queues for gaps
  */
 public record FetchRequest(
     long membershipId,
@@ -28,10 +32,27 @@ public record FetchRequest(
     long startOffset,
     long endOffset,
     long keyHash,
-    int maxBytes)
+    int maxBytes,
+    @Nullable HashRange hashRange)
     implements Encodable {
   /** The membership id of a reader without a consumer group. */
   public static final long NO_MEMBERSHIP = 0;
+
+  public FetchRequest(
+      long membershipId,
+      int epoch,
+      int queueId,
+      long startOffset,
+      long endOffset,
+      long keyHash,
+      int maxBytes) {
+    this(membershipId, epoch, queueId, startOffset, endOffset, keyHash, maxBytes, null);
+  }
+
+  public FetchRequest withHashRange(HashRange range) {
+    return new FetchRequest(
+        membershipId, epoch, queueId, startOffset, endOffset, keyHash, maxBytes, range);
+  }
 
   /** Returns a request for all messages from {@code startOffset}, without a consumer group. */
   public static FetchRequest withoutGroup(int queueId, long startOffset, int maxBytes) {
@@ -48,6 +69,9 @@ public record FetchRequest(
     Wire.writeVarLong(target, endOffset);
     target.writeLong(keyHash);
     Wire.writeVarInt(target, maxBytes);
+    if (hashRange != null) {
+      hashRange.encode(target);
+    }
   }
 
   public static FetchRequest decode(ByteBuf source) {
@@ -58,6 +82,7 @@ public record FetchRequest(
         QueueProgress.readOffset(source),
         QueueProgress.readOffset(source),
         source.readLong(),
-        Wire.readVarInt(source));
+        Wire.readVarInt(source),
+        source.isReadable() ? HashRange.decode(source) : null);
   }
 }

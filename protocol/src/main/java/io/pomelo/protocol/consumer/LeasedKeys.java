@@ -2,7 +2,9 @@ package io.pomelo.protocol.consumer;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.HashRange;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeSet;
@@ -57,6 +59,16 @@ public record LeasedKeys(boolean isAll, List<Long> keyHashes, List<Long> offsets
 
   public boolean containsOffset(long offset) {
     return Collections.binarySearch(offsets, offset) >= 0;
+  }
+
+  /** Omits the keys that belong to another range. Any queue can have messages without a key. */
+  public LeasedKeys selectKeysIn(HashRange range) {
+    return new LeasedKeys(
+        isAll,
+        keyHashes.stream()
+            .filter(hash -> hash == KeyHash.NO_KEY || range.contains(KeyHash.getRoutingHash(hash)))
+            .toList(),
+        offsets);
   }
 
   public LeasedKeys mergeWith(LeasedKeys other) {

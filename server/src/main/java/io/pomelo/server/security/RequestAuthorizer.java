@@ -24,6 +24,7 @@ import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.LeaveGroupRequest;
 import io.pomelo.protocol.consumer.OpenStreamRequest;
+import io.pomelo.protocol.consumer.UpdateKeyLeasesRequest;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.CompleteHandoversRequest;
 import io.pomelo.protocol.growth.DescribeHandoverRequest;
@@ -170,6 +171,8 @@ public final class RequestAuthorizer {
       case COMMIT_PROGRESS -> checkMembership(CommitProgressRequest::getMembershipId);
       case BEGIN_LEAVE ->
           checkMembership(source -> BeginLeaveRequest.decode(source).membershipId());
+      case UPDATE_KEY_LEASES ->
+          checkMembership(source -> UpdateKeyLeasesRequest.decode(source).membershipId());
       case LEAVE_GROUP ->
           checkMembership(source -> LeaveGroupRequest.decode(source).membershipId());
       case REPORT_FAILURES ->

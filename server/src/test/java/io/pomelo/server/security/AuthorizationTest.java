@@ -42,6 +42,7 @@ import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.StreamClosed;
 import io.pomelo.protocol.consumer.StreamQueue;
 import io.pomelo.protocol.consumer.TopicSubscription;
+import io.pomelo.protocol.consumer.UpdateKeyLeasesRequest;
 import io.pomelo.protocol.consumer.UpdateStreamRequest;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
@@ -477,6 +478,7 @@ class AuthorizationTest {
     bodies.put(FrameType.JOIN_GROUP, createJoin("owner"));
     bodies.put(FrameType.HEARTBEAT, new HeartbeatRequest(membershipId, 0));
     bodies.put(FrameType.COMMIT_PROGRESS, new CommitProgressRequest(membershipId, List.of()));
+    bodies.put(FrameType.UPDATE_KEY_LEASES, new UpdateKeyLeasesRequest(membershipId, List.of()));
     bodies.put(FrameType.BEGIN_LEAVE, new BeginLeaveRequest(membershipId, List.of()));
     bodies.put(FrameType.LEAVE_GROUP, new LeaveGroupRequest(membershipId));
     bodies.put(FrameType.REPORT_FAILURES, new ReportFailuresRequest(membershipId, List.of()));

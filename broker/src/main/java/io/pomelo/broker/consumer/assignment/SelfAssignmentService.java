@@ -6,6 +6,7 @@ import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.ResetConfirmations;
 import io.pomelo.broker.consumer.state.SelfAssignment;
 import io.pomelo.broker.consumer.state.SelfAssignment.QueueLock;
+import io.pomelo.broker.consumer.state.SelfAssignment.SplitFence;
 import io.pomelo.broker.consumer.state.Subscription;
 import io.pomelo.broker.consumer.state.TopicLookup;
 import io.pomelo.broker.consumer.subscription.SubscriptionSynchronizer;
@@ -377,8 +378,7 @@ public final class SelfAssignmentService {
     LockQueuesRequest request = LockQueuesRequest.decode(command.body());
     QueueLock lock = new QueueLock(request.holderId(), request.sequence(), command.position());
     if (!request.release()) {
-      directory.setLastLockPosition(command.position());
-      scheduleExpiry(command.position());
+      startLockPeriod(command.position());
     }
     List<Integer> changedQueueIds = new IntArrayList();
     for (int queueId : request.queueIds()) {
@@ -411,10 +411,13 @@ public final class SelfAssignmentService {
 
   private boolean acquireLock(String consumerGroup, int queueId, QueueLock lock) {
     Subscription subscription = findAvailableSubscription(consumerGroup, queueId, lock.holderId());
-    if (subscription != null && !state.getMigration().admitLock(subscription, queueId)) {
+    if (subscription != null
+        && (directory.findFence(subscription, queueId) != null
+            || !state.getMigration().admitLock(subscription, queueId))) {
       return false;
     }
     if (subscription != null) {
+      subscription.getSelfAssignment().getFencesByQueueId().remove(queueId);
       QueueLock previous = findLock(subscription, queueId);
       // A delayed renewal must not admit a delayed release that a later renewal has overtaken.
       int sequence =
@@ -435,6 +438,11 @@ public final class SelfAssignmentService {
     if (subscription == null) {
       return false;
     }
+    SplitFence fence = directory.findFence(subscription, queueId);
+    if (fence != null && fence.holderId() == request.holderId()) {
+      subscription.getSelfAssignment().getFencesByQueueId().remove(queueId);
+      return true;
+    }
     QueueLock lock = findLock(subscription, queueId);
     if (lock == null || lock.holderId() != request.holderId()) {
       return false;
@@ -444,6 +452,7 @@ public final class SelfAssignmentService {
     if (request.sequence() - lock.sequence() < 0 && !(followsRenewals && hasFormatVersion3())) {
       return false;
     }
+    context.dispatcher().getFreeze().recordChange(queueId);
     subscription.getSelfAssignment().removeLock(queueId);
     return true;
   }
@@ -466,9 +475,15 @@ public final class SelfAssignmentService {
       }
     }
     QueueLock lock = findLock(subscription, queueId);
-    return subscription.getMembers().isEmpty() && (lock == null || lock.holderId() == holderId)
-        ? subscription
-        : null;
+    SplitFence fence = directory.findFence(subscription, queueId);
+    if (!subscription.getMembers().isEmpty()
+        || subscription.hasKeyLeases()
+        || (lock != null && lock.holderId() != holderId)
+        || (fence != null && fence.holderId() != holderId)) {
+      return null;
+    }
+    context.dispatcher().getFreeze().recordChange(queueId);
+    return subscription;
   }
 
   private @Nullable Subscription findSubscription(String consumerGroup, int queueId) {
@@ -478,6 +493,12 @@ public final class SelfAssignmentService {
 
   private @Nullable QueueLock findLock(Subscription subscription, int queueId) {
     return subscription.getSelfAssignment().findLock(queueId, directory.getExpiredLockPosition());
+  }
+
+  /** Lets the locks that the command at {@code position} acquires last for a whole lease. */
+  public void startLockPeriod(long position) {
+    directory.setLastLockPosition(position);
+    scheduleExpiry(position);
   }
 
   private void scheduleExpiry(long position) {

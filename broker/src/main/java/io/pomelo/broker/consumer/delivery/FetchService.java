@@ -17,12 +17,14 @@ import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /** Serves FETCH and DESCRIBE_QUEUES, which keep no state between requests. */
 public final class FetchService {
@@ -71,6 +73,7 @@ public final class FetchService {
           ErrorCode.TOPIC_NOT_FOUND,
           "queue " + fetch.queueId() + " does not exist in broker group " + brokerGroupId);
     }
+    checkHashRange(fetch);
     long endOffset = Math.min(fetch.endOffset(), indexStore.getEndOffset(fetch.queueId()));
     if (endOffset <= fetch.startOffset()) {
       request.sendResponse(Encodable.EMPTY);
@@ -89,6 +92,20 @@ public final class FetchService {
             fetch.queueId(), fetch.startOffset(), endOffset, tagFilter, fetch.keyHash());
     int entryCount = (int) Math.min(endOffset - fetch.startOffset(), BatchRead.MAX_ENTRY_COUNT);
     new PendingFetch(request, cursor, entryCount, fetch.maxBytes()).submitRead(0);
+  }
+
+  private void checkHashRange(FetchRequest fetch) {
+    if (fetch.hashRange() == null) {
+      return;
+    }
+    QueueMetadata queue =
+        Objects.requireNonNull(queueTable.findTopic(fetch.queueId()))
+            .findQueue(brokerGroupId, fetch.queueId());
+    if (queue == null || !queue.hashRange().equals(fetch.hashRange())) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "queue " + fetch.queueId() + " does not have " + fetch.hashRange());
+    }
   }
 
   private TagFilter getAssignmentFilter(FetchRequest fetch) {
@@ -122,7 +139,8 @@ public final class FetchService {
                 .map(queue -> describeQueue(queue.queueId(), describe.consumerGroup()))
                 .toList(),
             queueTable.getMetadata().getVersion(),
-            recordIds.getRestoreGeneration()));
+            recordIds.getRestoreGeneration(),
+            queueTable.getMetadata().getAppliedMoveIds()));
   }
 
   private QueueDescription describeQueue(int queueId, String consumerGroup) {

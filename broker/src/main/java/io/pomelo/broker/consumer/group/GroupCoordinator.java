@@ -68,6 +68,7 @@ public final class GroupCoordinator {
   private final LeaseTable leases;
   private final GroupInspector inspector;
   private final SubscriptionEditor editor;
+  private final KeyLeaseService keyLeases;
   private final ChangeFence changeFence = new ChangeFence();
   private final Dispatcher dispatcher;
 
@@ -121,6 +122,7 @@ public final class GroupCoordinator {
     inspector = new GroupInspector(dispatcher, state, leases, reports, expiredOffsets);
     editor = new SubscriptionEditor(proposer, state, reports, changeFence);
     editor.registerHandlers(dispatcher);
+    keyLeases = new KeyLeaseService(context, state);
   }
 
   public SubscriptionEditor getEditor() {
@@ -139,6 +141,7 @@ public final class GroupCoordinator {
   public void poll() {
     if (log.isLeader()) {
       leases.expireLeases(this::proposeExpiry);
+      keyLeases.expireImports();
       if (clock.getMonotonicNanos() - nextSilenceCheckNanos >= 0) {
         nextSilenceCheckNanos = clock.getMonotonicNanos() + SILENCE_CHECK_INTERVAL_NANOS;
         leases.listSilentMembershipIds().stream()
@@ -162,6 +165,7 @@ public final class GroupCoordinator {
 
   public void onLeadershipLost() {
     leases.clearLeases();
+    keyLeases.onLeadershipLost();
     expiredMembershipIds.clear();
     suspendingMembershipIds.clear();
   }

@@ -19,6 +19,7 @@ import io.pomelo.protocol.inspection.BlockingMessage;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FoundMessage;
 import io.pomelo.protocol.inspection.GroupDelivery;
+import io.pomelo.protocol.inspection.HandlerFailure;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.MemberStatus;
 import io.pomelo.protocol.inspection.Page;
@@ -34,8 +35,10 @@ import io.pomelo.protocol.security.Privilege;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers operators' questions about subscriptions, and collects the members' blocked keys. */
 final class GroupInspector {
@@ -104,13 +107,22 @@ final class GroupInspector {
         .map(
             subscription -> {
               boolean isAcknowledged = subscription.getProgress().isAcknowledged(slot, offset);
-              Member owner = subscription.getOwnership().findOwner(slot);
               return new GroupDelivery(
                   subscription.getGroup().getName(),
                   isAcknowledged,
-                  isAcknowledged || owner == null ? null : reports.findFailure(owner, position));
+                  isAcknowledged ? null : findFailure(subscription, slot, position));
             })
         .toList();
+  }
+
+  private @Nullable HandlerFailure findFailure(Subscription subscription, int slot, long position) {
+    return Stream.concat(
+            Stream.ofNullable(subscription.getOwnership().findOwner(slot)),
+            subscription.hasKeyLeases() ? subscription.getMembers().stream() : Stream.empty())
+        .map(member -> reports.findFailure(member, position))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Whoever may read a dead letter may also see whether it is resolved. */
@@ -166,11 +178,18 @@ final class GroupInspector {
                 .toList()));
   }
 
-  /** The epoch keeps a deposed leader, which has missed a reset, from having a message skipped. */
+  /**
+   * The epoch keeps a deposed leader, which has missed a reset, from having a message skipped. The
+   * holder of a key lease only ends its call.
+   */
   private boolean isAcknowledged(Member member, BlockingMessage message) {
-    Subscription subscription =
-        state.findAssignedSubscription(member, message.queueId(), message.epoch());
+    Subscription subscription = directory.findSubscription(member.getGroup(), message.queueId());
     return subscription != null
+        && (message.epoch() == BlockingMessage.LEASE_EPOCH
+            ? state
+                .getKeyLeases()
+                .holdsLease(member, subscription, directory.getSlot(message.queueId()))
+            : state.findAssignedSubscription(member, message.queueId(), message.epoch()) != null)
         && subscription
             .getProgress()
             .isAcknowledged(directory.getSlot(message.queueId()), message.offset());

@@ -6,6 +6,7 @@ import io.pomelo.broker.consumer.state.GroupDirectory;
 import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.Member;
 import io.pomelo.broker.consumer.state.Subscription;
+import io.pomelo.broker.consumer.state.TopicLookup;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
@@ -23,6 +24,7 @@ import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.BacklogPolicy;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.raft.machine.Proposer;
 import java.util.LinkedHashMap;
@@ -85,6 +87,7 @@ public final class SubscriptionEditor {
 
   private void handleChange(Request request, FencedRequest<ChangeProgressRequest> fenced) {
     ChangeProgressRequest change = fenced.body();
+    checkQueuesPresent(change);
     Runnable fenceCheck =
         fence.admitChange(
             fenced.token(),
@@ -164,6 +167,7 @@ public final class SubscriptionEditor {
     try {
       if (state.getFormatVersion() >= FormatVersion.V3) {
         checkLayout(change.subscription(), change.layoutVersion());
+        checkQueuesPresent(change);
       }
       subscription = getSubscription(change.subscription(), change.createsSubscription());
       progressBySlot =
@@ -172,6 +176,7 @@ public final class SubscriptionEditor {
       command.sendError(refusal.getErrorCode(), refusal.getMessage());
       return true;
     }
+    progressBySlot.keySet().forEach(slot -> state.recordChange(subscription, slot));
     if (change.action() != Action.REDELIVER) {
       for (QueueOffset target : change.offsets()) {
         state
@@ -229,6 +234,33 @@ public final class SubscriptionEditor {
           ErrorCode.QUEUE_SEALED,
           "topic '%s' was split or moved after layout version %d"
               .formatted(topic.name(), layoutVersion));
+    }
+  }
+
+  /**
+   * Throws unless this group has reached the layout of {@code change}, and has moved none of its
+   * queues away.
+   */
+  private void checkQueuesPresent(ChangeProgressRequest change) {
+    ClusterMetadata metadata = state.getQueueTable().getMetadata();
+    TopicMetadata topic = state.getQueueTable().findTopicById(change.subscription().topicId());
+    if (!metadata.getShards().isEnabled()
+        || topic == null
+        || change.layoutVersion() == ChangeProgressRequest.ANY_LAYOUT) {
+      return;
+    }
+    TopicLookup.checkVersion(state.getQueueTable(), change.layoutVersion());
+    for (QueueOffset target : change.offsets()) {
+      if (topic.findQueue(state.getBrokerGroupId(), target.queueId()) == null) {
+        boolean isExpected =
+            metadata.getShards().moves().stream()
+                .anyMatch(
+                    move -> move.isPending() && move.targetGroupId() == state.getBrokerGroupId());
+        throw new PomeloException(
+            isExpected ? ErrorCode.METADATA_STALE : ErrorCode.QUEUE_SEALED,
+            "queue id %d of topic '%s' is not in broker group %d; its shard may have moved"
+                .formatted(target.queueId(), topic.name(), state.getBrokerGroupId()));
+      }
     }
   }
 

@@ -1,13 +1,18 @@
 package io.pomelo.broker.consumer.state;
 
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
+import io.pomelo.protocol.consumer.HeldLease;
 import io.pomelo.protocol.consumer.KeyLeaseStatus;
 import io.pomelo.protocol.consumer.LeasedKeys;
 import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.consumer.QueueRestriction;
+import io.pomelo.protocol.metadata.HashRange;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -17,6 +22,7 @@ public final class AssignmentReader {
   private final GroupState state;
   private final GroupDirectory directory;
   private final Member member;
+  private final Map<Subscription, Map<Integer, List<KeyLease>>> leasesBySlot = new HashMap<>();
 
   public AssignmentReader(GroupState state, Member member) {
     this.state = state;
@@ -25,8 +31,23 @@ public final class AssignmentReader {
   }
 
   public AssignmentUpdate createUpdate(HeartbeatRequest heartbeat) {
+    List<Long> decidedMoveIds = state.getQueueTable().getMetadata().getAppliedMoveIds();
     AssignmentUpdate update =
         member.getAssignmentSince(heartbeat.knownVersion(), state.getMetadataVersion());
+    if (!decidedMoveIds.isEmpty()
+        && !member.obeysKeyLeases()
+        && !update.assignedQueues().isEmpty()) {
+      // A client of release 0.3 would drop the assignment of a queue that its metadata lacks.
+      update =
+          new AssignmentUpdate(
+              update.membershipId(),
+              heartbeat.knownVersion(),
+              update.leaseMs(),
+              List.of(),
+              List.of(),
+              update.deletedTopicIds(),
+              update.metadataVersion());
+    }
     Set<Integer> requestedIds = new HashSet<>(heartbeat.restrictedQueueIds());
     List<QueueRestriction> restrictions =
         Stream.concat(
@@ -38,7 +59,38 @@ public final class AssignmentReader {
                 restriction ->
                     !restriction.keys().isEmpty() || requestedIds.contains(restriction.queueId()))
             .toList();
-    return update.withLeases(new KeyLeaseStatus(restrictions));
+    return update.withLeases(
+        new KeyLeaseStatus(
+            state.getFormatVersion() >= FormatVersion.V4,
+            member.obeysKeyLeases(),
+            restrictions,
+            listHeldLeases(),
+            decidedMoveIds));
+  }
+
+  private List<HeldLease> listHeldLeases() {
+    return member.getGroup().getLeasedSubscriptions().stream()
+        .flatMap(
+            subscription ->
+                subscription.listKeyLeases().stream()
+                    .filter(lease -> lease.holderId() == member.getMemberId())
+                    .map(
+                        lease ->
+                            new HeldLease(
+                                subscription.getQueues().getTopicId(),
+                                lease.assignment(),
+                                lease.hashRange())))
+        .toList();
+  }
+
+  private LeasedKeys mergeLeasedKeys(Subscription subscription, int slot) {
+    HashRange range = subscription.getQueues().getHashRange(slot);
+    return leasesBySlot
+        .computeIfAbsent(subscription, Subscription::groupKeyLeasesBySlot)
+        .getOrDefault(slot, List.of())
+        .stream()
+        .map(lease -> lease.keys().selectKeysIn(range))
+        .reduce(LeasedKeys.NONE, LeasedKeys::mergeWith);
   }
 
   private Optional<QueueRestriction> findRestriction(int queueId) {
@@ -54,7 +106,7 @@ public final class AssignmentReader {
             subscription.getOwnership().getEpoch(slot),
             state.getMigration().isWithheld(subscription, queueId)
                 ? LeasedKeys.ALL
-                : LeasedKeys.NONE,
+                : mergeLeasedKeys(subscription, slot),
             subscription.getProgress().getProgress(slot)));
   }
 }

@@ -2,6 +2,8 @@ package io.pomelo.broker.consumer.state;
 
 import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.protocol.memory.MemoryUse;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ public final class ConsumerGroup {
   private final MemoryAccounting memoryAccounting;
   private final Int2ObjectHashMap<Subscription> subscriptionsByTopicId = new Int2ObjectHashMap<>();
   private final Long2ObjectHashMap<Member> membersByMemberId = new Long2ObjectHashMap<>();
+  private final Set<Subscription> leasedSubscriptions = new LinkedHashSet<>();
   private int rangeCount;
 
   public ConsumerGroup(String name, MemoryAccounting memoryAccounting) {
@@ -44,7 +47,13 @@ public final class ConsumerGroup {
     subscription.setAccounted(true);
   }
 
+  /** Returns the mutable set of the subscriptions that have key leases. */
+  Set<Subscription> getLeasedSubscriptions() {
+    return leasedSubscriptions;
+  }
+
   void removeSubscription(Subscription subscription) {
+    subscription.listKeyLeases().forEach(subscription::removeKeyLease);
     subscriptionsByTopicId.remove(subscription.getQueues().getTopicId());
     addRangeCount(-subscription.getProgress().getRangeCount());
     subscription.setAccounted(false);

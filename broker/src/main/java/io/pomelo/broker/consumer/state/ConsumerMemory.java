@@ -80,7 +80,12 @@ final class ConsumerMemory {
         () ->
             RANGE_BYTES
                 * directory.listSubscriptions().stream()
-                    .mapToLong(subscription -> subscription.getProgress().recountRanges())
+                    .mapToLong(
+                        subscription ->
+                            subscription.getProgress().recountRanges()
+                                + subscription.listKeyLeases().stream()
+                                    .mapToLong(KeyLease::getRangeCount)
+                                    .sum())
                     .sum());
   }
 }

@@ -2,6 +2,7 @@ package io.pomelo.broker.consumer.state;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.broker.consumer.state.SelfAssignment.SplitFence;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
@@ -24,6 +25,7 @@ final class GroupCheckpoint {
   private static final String VERSIONS_SECTION_NAME = "subscription-versions";
   private static final String LEAVING_SECTION_NAME = "leaving-members";
   private static final String CONFIRMATIONS_SECTION_NAME = "reset-confirmations";
+  private static final String KEY_LEASES_SECTION_NAME = "key-leases";
   private static final int FORMAT_VERSION = 1;
 
   private GroupCheckpoint() {}
@@ -98,6 +100,63 @@ final class GroupCheckpoint {
     }
   }
 
+  static void captureKeyLeases(GroupDirectory directory, CheckpointBuilder builder) {
+    List<Long> membershipIds =
+        directory.getMembers().stream()
+            .filter(Member::obeysKeyLeases)
+            .map(Member::getMembershipId)
+            .toList();
+    List<Integer> drainingQueueIds = List.copyOf(directory.getDrainingQueueIds());
+    List<Encodable> subscriptions =
+        directory.listSubscriptions().stream()
+            .filter(
+                subscription ->
+                    subscription.hasKeyLeases()
+                        || !subscription.getSelfAssignment().getFencesByQueueId().isEmpty())
+            .map(GroupCheckpoint::copyKeyLeases)
+            .toList();
+    builder.addSnapshotSection(
+        KEY_LEASES_SECTION_NAME,
+        target -> {
+          Wire.writeList(target, membershipIds, Wire::writeVarLong);
+          Wire.writeList(target, drainingQueueIds, Wire::writeVarInt);
+          Wire.writeList(target, subscriptions);
+        });
+  }
+
+  private static Encodable copyKeyLeases(Subscription subscription) {
+    SubscriptionId id = subscription.getId();
+    List<KeyLease> leases = subscription.listKeyLeases();
+    Map<Integer, SplitFence> fences =
+        new TreeMap<>(subscription.getSelfAssignment().getFencesByQueueId());
+    return target -> {
+      id.encode(target);
+      Wire.writeList(target, leases);
+      Wire.writeList(
+          target,
+          fences.entrySet(),
+          (buffer, fence) -> fence.getValue().encode(buffer.writeInt(fence.getKey())));
+    };
+  }
+
+  private static void restoreKeyLeases(ByteBuf source, GroupDirectory directory) {
+    for (long membershipId : Wire.readList(source, Wire::readVarLong)) {
+      Objects.requireNonNull(directory.findMember(membershipId)).markObeyingKeyLeases();
+    }
+    directory.getDrainingQueueIds().addAll(Wire.readList(source, Wire::readVarInt));
+    for (int remaining = Wire.readCount(source); remaining > 0; remaining--) {
+      Subscription subscription =
+          Objects.requireNonNull(directory.findSubscription(SubscriptionId.decode(source)));
+      Wire.readList(source, KeyLease::decode).forEach(subscription::putKeyLease);
+      for (int fenceCount = Wire.readCount(source); fenceCount > 0; fenceCount--) {
+        subscription
+            .getSelfAssignment()
+            .getFencesByQueueId()
+            .put(source.readInt(), SplitFence.decode(source));
+      }
+    }
+  }
+
   /** Restores the directory; {@code queueTable} must come from the same checkpoint. */
   static GroupDirectory restoreDirectory(
       Checkpoint checkpoint, QueueTable queueTable, int brokerGroupId) {
@@ -141,6 +200,10 @@ final class GroupCheckpoint {
             .getConfirmationsByQueueId()
             .put(confirmations.readInt(), ResetConfirmations.decode(confirmations));
       }
+    }
+    ByteBuf keyLeases = checkpoint.getSection(KEY_LEASES_SECTION_NAME);
+    if (keyLeases != null) {
+      restoreKeyLeases(keyLeases, directory);
     }
     return directory;
   }

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Holds all groups, members and subscriptions, and finds them by name, id, topic or queue. */
@@ -27,6 +29,7 @@ public final class GroupDirectory {
   private final Map<Integer, Long> versionsByTopicId = new TreeMap<>();
   private @Nullable TopicQueues[] topicsByRow = new TopicQueues[0];
   private int[] slotsByRow = new int[0];
+  private final Set<Integer> drainingQueueIds = new TreeSet<>();
   private int subscriptionCount;
   private int subscribedQueueCount;
   private long lastMembershipId;
@@ -54,6 +57,11 @@ public final class GroupDirectory {
 
   QueueReservations getReservations() {
     return reservations;
+  }
+
+  /** Returns the mutable set of queues that clients of release 0.3 must release for a move. */
+  public Set<Integer> getDrainingQueueIds() {
+    return drainingQueueIds;
   }
 
   long getLastMembershipId() {
@@ -116,6 +124,26 @@ public final class GroupDirectory {
 
   public void setExpiredLockPosition(long position) {
     expiredLockPosition = position;
+  }
+
+  /**
+   * Returns the queue's fence, unless its holder has lost the parent or committed its whole buffer.
+   */
+  public SelfAssignment.@Nullable SplitFence findFence(Subscription subscription, int queueId) {
+    SelfAssignment.SplitFence fence =
+        subscription.getSelfAssignment().getFencesByQueueId().get(queueId);
+    if (fence == null
+        || !subscription.getQueues().equals(findTopicOfQueue(fence.parentQueueId()))) {
+      return null;
+    }
+    SelfAssignment.QueueLock lock =
+        subscription.getSelfAssignment().findLock(fence.parentQueueId(), expiredLockPosition);
+    return lock != null
+            && lock.holderId() == fence.holderId()
+            && subscription.getProgress().getWatermark(getSlot(fence.parentQueueId()))
+                < fence.endOffset()
+        ? fence
+        : null;
   }
 
   int getSubscriptionCount() {

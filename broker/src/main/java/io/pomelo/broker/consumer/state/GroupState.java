@@ -3,6 +3,7 @@ package io.pomelo.broker.consumer.state;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.consumer.state.AssignmentSuspensions.Suspension;
 import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.ShardFreeze;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
@@ -38,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,8 @@ public final class GroupState {
   private final GroupDirectory directory;
   private final JoinValidator joinValidator;
   private final QueueAssigner assigner;
+  private final KeyLeaseEditor keyLeases;
+  private final ShardFreeze freeze;
   private final List<AssignmentListener> listeners = new ArrayList<>();
   private @Nullable MigrationRules migration;
 
@@ -66,15 +70,19 @@ public final class GroupState {
 
     suspensions = new AssignmentSuspensions(checkpoint);
     redeliveries = new RecentRedeliveries(context.clock());
-    assigner =
-        new QueueAssigner(
-            subscription ->
-                registry.getProvisionalIds().contains(subscription.getId())
-                    || suspensions.isSuspended(subscription.getId()));
     this.queueTable = queueTable;
     indexStore = queueTable.getIndexStore();
     directory = GroupCheckpoint.restoreDirectory(checkpoint, queueTable, brokerGroupId);
     joinValidator = new JoinValidator(directory, queueTable, brokerGroupId);
+    freeze = context.dispatcher().getFreeze();
+    assigner =
+        new QueueAssigner(
+            subscription ->
+                registry.getProvisionalIds().contains(subscription.getId())
+                    || suspensions.isSuspended(subscription.getId()),
+            freeze,
+            directory.getDrainingQueueIds());
+    keyLeases = new KeyLeaseEditor(brokerGroupId, this, directory, assigner);
   }
 
   /** Returns the message that accompanies {@link ErrorCode#UNKNOWN_MEMBER}. */
@@ -97,6 +105,9 @@ public final class GroupState {
 
   public void captureCheckpoint(CheckpointBuilder builder) {
     GroupCheckpoint.captureDirectory(directory, builder);
+    if (getFormatVersion() >= FormatVersion.V4) {
+      GroupCheckpoint.captureKeyLeases(directory, builder);
+    }
     if (registry.isEnabled()) {
       registry.captureCheckpoint(builder);
       suspensions.captureCheckpoint(builder);
@@ -276,6 +287,7 @@ public final class GroupState {
       topic.updateQuotaOffsets(metadata);
       return;
     }
+    SplitCopier split = new SplitCopier(this, topic, metadata);
     int[] removedSlots = topic.listRemovedSlots(metadata, getFormatVersion());
     for (int slot : removedSlots) {
       subscriptions.forEach(subscription -> endAssignment(subscription, slot));
@@ -285,7 +297,9 @@ public final class GroupState {
       }
     }
     directory.changeQueues(topic, metadata, removedSlots);
+    split.copyToChildren();
     for (Subscription subscription : subscriptions) {
+      keyLeases.removeUnusedLeases(subscription);
       // Every member must learn the new layout, which may include groups that it has not joined.
       subscription.getMembers().forEach(assigner::markChanged);
       assigner.rebalanceQueues(subscription);
@@ -375,6 +389,31 @@ public final class GroupState {
     return directory.getMembers();
   }
 
+  public KeyLeaseEditor getKeyLeases() {
+    return keyLeases;
+  }
+
+  QueueAssigner getAssigner() {
+    return assigner;
+  }
+
+  /** Call this when a command changes what a move exports of a queue; see {@link ShardFreeze}. */
+  public void recordChange(Subscription subscription, int slot) {
+    freeze.recordChange(subscription.getQueues().getQueueId(slot));
+  }
+
+  private void recordChange(Subscription subscription) {
+    for (int slot = 0;
+        freeze.isFrozen() && slot < subscription.getQueues().getSlotCount();
+        slot++) {
+      recordChange(subscription, slot);
+    }
+  }
+
+  public int getBrokerGroupId() {
+    return brokerGroupId;
+  }
+
   public GroupDirectory getDirectory() {
     return directory;
   }
@@ -424,6 +463,7 @@ public final class GroupState {
   public void removeSubscription(SubscriptionId id) {
     Subscription subscription = directory.findSubscription(id);
     if (subscription != null) {
+      recordChange(subscription);
       directory.removeSubscription(subscription);
       registry.getProvisionalIds().remove(id);
       directory.incrementSubscriptionVersion(id.topicId());
@@ -456,6 +496,8 @@ public final class GroupState {
   public void renewAssignments(Subscription subscription, Collection<Integer> slots) {
     OwnershipTable ownership = subscription.getOwnership();
     for (int slot : slots) {
+      recordChange(subscription, slot);
+      keyLeases.voidCommits(subscription, slot);
       Member owner = ownership.findOwner(slot);
       if (owner != null) {
         boolean isRevoked = ownership.isRevoked(slot);
@@ -525,7 +567,9 @@ public final class GroupState {
     }
     directory.removeMember(member);
     listeners.forEach(listener -> listener.onMembershipEnded(membershipId));
-    member.getSubscriptions().forEach(assigner::rebalanceQueues);
+    Stream.concat(member.getSubscriptions().stream(), keyLeases.endLeases(member).stream())
+        .distinct()
+        .forEach(assigner::rebalanceQueues);
     publishChanges();
   }
 
@@ -560,6 +604,21 @@ public final class GroupState {
         request,
         (queueId, epoch, watermark, ranges, release) -> {
           Subscription subscription = findAssignedSubscription(member, queueId, epoch);
+          if (subscription == null && !mergedRows.get(QueueIds.getRow(queueId))) {
+            Subscription leased = directory.findSubscription(member.getGroup(), queueId);
+            if (leased != null
+                && keyLeases.commitUnderLease(
+                    member,
+                    leased,
+                    queueId,
+                    epoch,
+                    new QueueProgress(watermark, ranges),
+                    release)) {
+              mergedRows.set(QueueIds.getRow(queueId));
+              subscriptionsWithReleases.add(leased);
+              return;
+            }
+          }
           long endOffset = ranges.isEmpty() ? watermark : ranges.getLast().endOffset();
           if (subscription == null
               || endOffset > indexStore.getEndOffset(queueId)
@@ -593,6 +652,7 @@ public final class GroupState {
     Subscription subscription =
         new Subscription(
             group, queues, new ProgressTable(watermarks), new OwnershipTable(watermarks.length));
+    recordChange(subscription);
     directory.addSubscription(subscription);
     directory.incrementSubscriptionVersion(topicId);
     return subscription;
@@ -610,7 +670,7 @@ public final class GroupState {
         : null;
   }
 
-  private void endAssignment(Subscription subscription, int slot) {
+  void endAssignment(Subscription subscription, int slot) {
     Member owner = subscription.getOwnership().findOwner(slot);
     if (owner != null) {
       subscription.getOwnership().releaseQueue(slot);
@@ -619,7 +679,7 @@ public final class GroupState {
     }
   }
 
-  private void publishChanges() {
+  void publishChanges() {
     for (Member member : assigner.takeChangedMembers()) {
       listeners.forEach(listener -> listener.onAssignmentChanged(member.getMembershipId()));
     }

@@ -1,5 +1,6 @@
 package io.pomelo.broker.consumer.state;
 
+import io.pomelo.protocol.consumer.AssignmentId;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.QueueAssignment;
@@ -26,6 +27,7 @@ public final class Member {
   private int version;
   private boolean isSuspended;
   private boolean isLeaving;
+  private boolean obeysKeyLeases;
 
   public Member(long membershipId, long memberId, ConsumerGroup group, int version) {
     this.membershipId = membershipId;
@@ -86,12 +88,24 @@ public final class Member {
     isLeaving = true;
   }
 
+  /** Returns false for a client of release 0.3, and until another has declared it. */
+  boolean obeysKeyLeases() {
+    return obeysKeyLeases;
+  }
+
+  void markObeyingKeyLeases() {
+    obeysKeyLeases = true;
+  }
+
   public AssignmentUpdate getAssignmentSince(int knownVersion, long metadataVersion) {
     List<QueueAssignment> assignedQueues = new ArrayList<>();
     List<Integer> revokedQueueIds = new ArrayList<>();
     if (knownVersion < version) {
       for (Subscription subscription : subscriptions) {
         collectChanges(subscription, knownVersion, assignedQueues, revokedQueueIds);
+        if (!obeysKeyLeases) {
+          collectSplitQueues(subscription, knownVersion, assignedQueues, revokedQueueIds);
+        }
       }
     }
     return new AssignmentUpdate(
@@ -128,6 +142,31 @@ public final class Member {
       }
       if (ownership.isRevoked(slot)) {
         revokedQueueIds.add(queues.getQueueId(slot));
+      }
+    }
+  }
+
+  /** Presents a lease as a revoked assignment, which the client must know of to release it. */
+  private void collectSplitQueues(
+      Subscription subscription,
+      int knownVersion,
+      List<QueueAssignment> assignedQueues,
+      List<Integer> revokedQueueIds) {
+    for (KeyLease lease : subscription.listKeyLeases()) {
+      AssignmentId id = lease.assignment();
+      if (lease.holderId() == memberId
+          && id.membershipId() == membershipId
+          && id.groupId() == subscription.getQueues().getGroupId()) {
+        revokedQueueIds.add(id.queueId());
+        if (id.epoch() > knownVersion) {
+          assignedQueues.add(
+              new QueueAssignment(
+                  subscription.getQueues().getTopicId(),
+                  id.queueId(),
+                  id.epoch(),
+                  new QueueProgress(0, List.of()),
+                  /* isHandoverComplete= */ true));
+        }
       }
     }
   }

@@ -1,7 +1,10 @@
 package io.pomelo.broker.consumer.state;
 
+import io.pomelo.broker.core.ShardFreeze;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -13,15 +16,24 @@ import java.util.stream.IntStream;
  * <p>A topic's queues, in broker group order, are counted off round-robin over the members, in
  * member id order. That gives each member a quota in each broker group, and totals that differ by
  * at most one across the cluster, without communication between groups. A member keeps its queues
- * up to its quota. The excess is revoked, and granted to another member only after its release.
- * Open and sealed queues are divided separately, because only the open ones carry new traffic.
+ * up to its quota. The excess is revoked, and granted to another member only after its release. A
+ * queue whose keys are all leased counts toward the quota of the holder. Open and sealed queues are
+ * divided separately, because only the open ones carry new traffic.
  */
 public final class QueueAssigner {
   private final Set<Member> changedMembers = new LinkedHashSet<>();
   private final Predicate<Subscription> isWithheld;
+  private final ShardFreeze freeze;
+  private final Set<Integer> drainingQueueIds;
 
-  /** No queue of a subscription is granted while it {@code isWithheld}. */
-  public QueueAssigner(Predicate<Subscription> isWithheld) {
+  /**
+   * No queue of a subscription is granted while it {@code isWithheld}. Only a member that obeys key
+   * leases gets one of {@code drainingQueueIds}.
+   */
+  public QueueAssigner(
+      Predicate<Subscription> isWithheld, ShardFreeze freeze, Set<Integer> drainingQueueIds) {
+    this.freeze = freeze;
+    this.drainingQueueIds = drainingQueueIds;
     this.isWithheld = isWithheld;
   }
 
@@ -85,7 +97,9 @@ public final class QueueAssigner {
         continue;
       }
       int rank = subscription.findRank(owner);
-      if (freeQuotas[rank] > 0) {
+      if (freeQuotas[rank] > 0
+          && (owner.obeysKeyLeases()
+              || !drainingQueueIds.contains(subscription.getQueues().getQueueId(slot)))) {
         freeQuotas[rank]--;
       } else {
         markChanged(owner);
@@ -96,18 +110,51 @@ public final class QueueAssigner {
 
   private void assignUnownedQueues(Subscription subscription, int[] slots, int[] freeQuotas) {
     OwnershipTable ownership = subscription.getOwnership();
+    Map<Integer, List<KeyLease>> leasesBySlot = subscription.groupKeyLeasesBySlot();
+    Set<Integer> blockedSlots = reserveLeasedQueues(subscription, leasesBySlot, freeQuotas);
     // The free quotas add up to the unowned and revoked queues, so the rank stays in bounds.
     int rank = 0;
     for (int slot : slots) {
-      if (ownership.findOwner(slot) == null) {
-        while (freeQuotas[rank] == 0) {
-          rank++;
-        }
-        freeQuotas[rank]--;
-        Member member = subscription.getMembers().get(rank);
+      if (ownership.findOwner(slot) != null || blockedSlots.contains(slot)) {
+        continue;
+      }
+      while (freeQuotas[rank] == 0) {
+        rank++;
+      }
+      freeQuotas[rank]--;
+      Member member = subscription.getMembers().get(rank);
+      int queueId = subscription.getQueues().getQueueId(slot);
+      if (member.obeysKeyLeases()
+          || !(leasesBySlot.containsKey(slot) || drainingQueueIds.contains(queueId))) {
         markChanged(member);
+        freeze.recordChange(queueId);
         ownership.assignQueue(slot, member, member.getVersion());
       }
     }
+  }
+
+  /**
+   * Returns the slots whose keys are all leased. Their holders' quotas shrink, so that a member
+   * that does not answer gets no queue of one that does.
+   */
+  private static Set<Integer> reserveLeasedQueues(
+      Subscription subscription, Map<Integer, List<KeyLease>> leasesBySlot, int[] freeQuotas) {
+    Set<Integer> blockedSlots = new HashSet<>();
+    leasesBySlot.forEach(
+        (slot, leases) -> {
+          for (KeyLease lease : leases) {
+            if (lease.keys().isAll() && blockedSlots.add(slot)) {
+              Member holder = subscription.getGroup().findMember(lease.holderId());
+              int rank = holder == null ? -1 : subscription.findRank(holder);
+              if (rank >= 0
+                  && freeQuotas[rank] > 0
+                  && subscription.getOwnership().findOwner(slot) == null
+                  && subscription.getQueues().hasOneQueuePerKey()) {
+                freeQuotas[rank]--;
+              }
+            }
+          }
+        });
+    return blockedSlots;
   }
 }

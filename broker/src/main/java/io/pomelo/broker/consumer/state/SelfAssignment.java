@@ -5,6 +5,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -17,7 +18,25 @@ public final class SelfAssignment implements Encodable {
   /** A lock that the command at {@code renewedPosition} has acquired or renewed. */
   public record QueueLock(long holderId, int sequence, long renewedPosition) {}
 
+  /**
+   * Keeps a queue that a split has opened from being locked, while the holder of its parent's lock
+   * may have buffered messages of its keys. Those lie below {@code endOffset}.
+   */
+  public record SplitFence(int parentQueueId, long holderId, long endOffset) implements Encodable {
+    static SplitFence decode(ByteBuf source) {
+      return new SplitFence(source.readInt(), source.readLong(), source.readLong());
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      target.writeInt(parentQueueId).writeLong(holderId).writeLong(endOffset);
+    }
+  }
+
   private final Int2ObjectHashMap<QueueLock> locksByQueueId;
+
+  /** Empty below format version 4. It has its own checkpoint section, and is not copied. */
+  private final Map<Integer, SplitFence> fencesByQueueId = new TreeMap<>();
 
   /** The queues in which no consumer has chosen a start offset yet. Their watermark is 0. */
   private final IntHashSet unstartedQueueIds = new IntHashSet();
@@ -92,7 +111,33 @@ public final class SelfAssignment implements Encodable {
     this.memberCount = memberCount;
   }
 
+  /** Returns the mutable map, which may include fences that have ended. */
+  public Map<Integer, SplitFence> getFencesByQueueId() {
+    return fencesByQueueId;
+  }
+
+  /** Gives a queue that a split has opened at {@code splitOffset} the state of its parent. */
+  void copyToChild(int parentId, int childId, long splitOffset, long expiredPosition) {
+    if (isUnstarted(parentId)) {
+      markUnstarted(childId);
+    }
+    if (isReset(parentId)) {
+      markReset(childId);
+    }
+    Optional.ofNullable(confirmationsByQueueId.get(parentId))
+        .ifPresent(confirmations -> confirmationsByQueueId.put(childId, confirmations));
+    QueueLock lock = findLock(parentId, expiredPosition);
+    SplitFence fence =
+        lock == null
+            ? fencesByQueueId.get(parentId)
+            : new SplitFence(parentId, lock.holderId(), splitOffset);
+    if (fence != null) {
+      fencesByQueueId.put(childId, fence);
+    }
+  }
+
   void removeQueue(int queueId) {
+    fencesByQueueId.remove(queueId);
     removeLock(queueId);
     markStarted(queueId);
     confirmationsByQueueId.remove(queueId);

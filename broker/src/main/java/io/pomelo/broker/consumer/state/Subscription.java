@@ -1,6 +1,7 @@
 package io.pomelo.broker.consumer.state;
 
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.consumer.AssignmentId;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.inspection.SubscriptionId;
@@ -8,7 +9,12 @@ import io.pomelo.protocol.memory.MemoryUse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** One consumer group's state for one topic. It outlives the group's members. */
 public final class Subscription {
@@ -20,6 +26,7 @@ public final class Subscription {
   private ProgressTable progress;
   private OwnershipTable ownership;
   private final SelfAssignment selfAssignment = new SelfAssignment();
+  private final Map<AssignmentId, KeyLease> keyLeases = new LinkedHashMap<>();
   private List<Member> members = List.of();
   private TagFilter tagFilter = TagFilter.ALL;
   private long conditionHash;
@@ -105,6 +112,60 @@ public final class Subscription {
     this.tagFilter = tagFilter;
     this.conditionHash = conditionHash;
     updateAccounting();
+  }
+
+  public boolean hasKeyLeases() {
+    return !keyLeases.isEmpty();
+  }
+
+  /** Returns an immutable list, in order of creation. */
+  List<KeyLease> listKeyLeases() {
+    return keyLeases.isEmpty() ? List.of() : List.copyOf(keyLeases.values());
+  }
+
+  /** Lists the leases on part of a queue's hash range. */
+  List<KeyLease> listKeyLeases(int slot) {
+    return keyLeases.values().stream()
+        .filter(lease -> lease.hashRange().findOverlap(queues.getHashRange(slot)) != null)
+        .toList();
+  }
+
+  /** Returns {@link #listKeyLeases(int)} for the slots that have a lease. */
+  Map<Integer, List<KeyLease>> groupKeyLeasesBySlot() {
+    Map<Integer, List<KeyLease>> leasesBySlot = new TreeMap<>();
+    for (KeyLease lease : keyLeases.values()) {
+      queues
+          .listSlots(lease.hashRange())
+          .forEach(slot -> leasesBySlot.computeIfAbsent(slot, _ -> new ArrayList<>()).add(lease));
+    }
+    return leasesBySlot;
+  }
+
+  @Nullable KeyLease findKeyLease(AssignmentId assignment) {
+    return keyLeases.get(assignment);
+  }
+
+  void putKeyLease(KeyLease lease) {
+    KeyLease previous = keyLeases.put(lease.assignment(), lease);
+    group.addRangeCount(lease.getRangeCount() - (previous == null ? 0 : previous.getRangeCount()));
+    group.getLeasedSubscriptions().add(this);
+  }
+
+  void removeKeyLease(KeyLease lease) {
+    group.addRangeCount(
+        -Objects.requireNonNull(keyLeases.remove(lease.assignment())).getRangeCount());
+    if (keyLeases.isEmpty()) {
+      group.getLeasedSubscriptions().remove(this);
+    }
+  }
+
+  /**
+   * Like {@link #setProgress}, but drops the highest ranges if the consumer group has no memory for
+   * them.
+   */
+  public void setProgressWithinLimit(int slot, QueueProgress replacement) {
+    setProgress(slot, new QueueProgress(replacement.watermark(), List.of()));
+    mergeProgress(slot, replacement.watermark(), replacement.ranges(), FormatVersion.V3);
   }
 
   public SelfAssignment getSelfAssignment() {

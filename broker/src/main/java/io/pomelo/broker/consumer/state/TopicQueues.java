@@ -1,13 +1,17 @@
 package io.pomelo.broker.consumer.state;
 
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueIdSet;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntHashMap;
 
@@ -42,6 +46,13 @@ public final class TopicQueues {
   /** By slot. */
   private int[] queueIds = {};
 
+  private HashRange[] hashRanges = {};
+
+  /** The open queues, by ascending hash range. */
+  private int[] slotsInHashOrder = {};
+
+  private boolean hasOneQueuePerKey;
+
   public TopicQueues(TopicMetadata topic, int groupId) {
     this.topicId = topic.topicId();
     this.groupId = groupId;
@@ -52,12 +63,62 @@ public final class TopicQueues {
     return topicId;
   }
 
+  int getGroupId() {
+    return groupId;
+  }
+
   public int getSlotCount() {
     return queueIds.length;
   }
 
   public int getQueueId(int slot) {
     return queueIds[slot];
+  }
+
+  HashRange getHashRange(int slot) {
+    return hashRanges[slot];
+  }
+
+  /** Returns false while the topic has queues that the migration has yet to convert. */
+  boolean hasOneQueuePerKey() {
+    return hasOneQueuePerKey;
+  }
+
+  /** Lists the queues that have part of {@code range}. */
+  List<Integer> listSlots(HashRange range) {
+    int low = 0;
+    for (int high = slotsInHashOrder.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (hashRanges[slotsInHashOrder[middle]].end() <= range.start()) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return IntStream.concat(
+            Arrays.stream(slotsInHashOrder, low, slotsInHashOrder.length)
+                .takeWhile(slot -> hashRanges[slot].start() < range.end()),
+            Arrays.stream(sealedSlots.slots)
+                .filter(slot -> hashRanges[slot].findOverlap(range) != null))
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Returns, by the ids of the queues of {@code topic} that a split has opened, the present queue
+   * that has their keys.
+   */
+  Map<Integer, Integer> findParentSlots(TopicMetadata topic) {
+    Map<Integer, Integer> parentSlots = new LinkedHashMap<>();
+    if (hasOneQueuePerKey && topic.sealedRanges().isEmpty()) {
+      for (QueueMetadata queue : topic.listQueues(groupId)) {
+        listSlots(queue.hashRange()).stream()
+            .filter(slot -> queueIds[slot] != queue.queueId())
+            .findFirst()
+            .ifPresent(slot -> parentSlots.put(queue.queueId(), slot));
+      }
+    }
+    return parentSlots;
   }
 
   List<SlotSet> listSlotSets() {
@@ -107,11 +168,19 @@ public final class TopicQueues {
         IntStream.range(0, queues.size()).filter(slot -> !queues.get(slot).isSealed()).toArray();
     sealedSlots.slots =
         IntStream.range(0, queues.size()).filter(slot -> queues.get(slot).isSealed()).toArray();
+    hashRanges = queues.stream().map(QueueMetadata::hashRange).toArray(HashRange[]::new);
+    slotsInHashOrder =
+        Arrays.stream(openSlots.slots)
+            .boxed()
+            .sorted(Comparator.comparingLong(slot -> hashRanges[slot].start()))
+            .mapToInt(Integer::intValue)
+            .toArray();
     updateQuotaOffsets(topic);
     return Arrays.stream(queueIds).map(previousSlots::get).toArray();
   }
 
   void updateQuotaOffsets(TopicMetadata topic) {
+    hasOneQueuePerKey = topic.sealedRanges().isEmpty();
     openSlots.precedingQueueCount = countPrecedingQueues(topic.queueRanges());
     sealedSlots.precedingQueueCount = countPrecedingQueues(topic.sealedRanges());
   }

@@ -156,6 +156,7 @@ public final class LatestStarts {
             Effect.CREATE,
             SubscriptionHistory.createEmpty(new SubscriptionId("reader", topic.topicId())),
             0,
+            0,
             0);
     pendingQueries.add(
         new PendingQuery(

@@ -7,6 +7,7 @@ import io.pomelo.broker.consumer.state.SubscriptionRegistry;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.consumer.QueueProgress;
@@ -14,10 +15,12 @@ import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.inspection.SubscriptionHistory.Start;
+import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Merges another broker group's history of a subscription into this group's state. */
 public final class SubscriptionMerger {
@@ -43,10 +46,14 @@ public final class SubscriptionMerger {
 
   /**
    * {@code merged} is the history after {@code effect}, which was computed for the entry with
-   * {@code localSequence}.
+   * {@code localSequence}, while the topic had {@code queueCount} queues here.
    */
   public record Plan(
-      Effect effect, SubscriptionHistory merged, long localSequence, long localStartPosition) {
+      Effect effect,
+      SubscriptionHistory merged,
+      long localSequence,
+      long localStartPosition,
+      int queueCount) {
     /** Returns the time from which the subscription must receive messages, or 0 for all. */
     public long getStartMs() {
       return merged.hasCurrentStart() && merged.start() == Start.LATEST ? merged.createdMs() : 0;
@@ -114,7 +121,14 @@ public final class SubscriptionMerger {
       effect = Effect.REWIND;
       merged = merged.withStart(remote.start(), remote.createdMs());
     }
-    return new Plan(effect, merged, entry.sequence(), entry.startPosition());
+    return new Plan(
+        effect,
+        merged,
+        entry.sequence(),
+        entry.startPosition(),
+        topic == null
+            ? 0
+            : topic.listRanges(context.groupId()).stream().mapToInt(QueueRange::queueCount).sum());
   }
 
   /**
@@ -135,6 +149,9 @@ public final class SubscriptionMerger {
               Wire.writeList(
                   body.writeLong(plan.localSequence()).writeLong(startPosition), offsets);
               body.writeBoolean(true);
+              if (state.getFormatVersion() >= FormatVersion.V4) {
+                body.writeInt(plan.queueCount());
+              }
             });
   }
 
@@ -192,13 +209,24 @@ public final class SubscriptionMerger {
       }
       case REWIND -> {
         Subscription subscription = Objects.requireNonNull(directory.findSubscription(remote.id()));
-        state.renewAssignments(subscription, setOffsets(subscription, offsets));
+        // The search has missed the queues that a split or a move has opened since.
+        boolean isComplete =
+            !command.body().isReadable() || command.body().readInt() == plan.queueCount();
+        state.renewAssignments(
+            subscription,
+            setOffsets(subscription, isComplete ? offsets : listFirstOffsets(subscription)));
         state.getMigration().onStarted(subscription);
         directory.incrementSubscriptionVersion(remote.id().topicId());
         registry.putHistory(merged, startPosition);
       }
     }
     return true;
+  }
+
+  private static List<QueueOffset> listFirstOffsets(Subscription subscription) {
+    return IntStream.range(0, subscription.getQueues().getSlotCount())
+        .mapToObj(slot -> new QueueOffset(subscription.getQueues().getQueueId(slot), 0))
+        .toList();
   }
 
   private boolean maySkipRetainedMessages(QueueOffset start) {

@@ -17,6 +17,7 @@ import io.pomelo.broker.consumer.state.QueueAssigner;
 import io.pomelo.broker.consumer.state.Subscription;
 import io.pomelo.broker.consumer.state.TopicQueues;
 import io.pomelo.broker.core.MemoryAccounting;
+import io.pomelo.broker.core.ShardFreeze;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
@@ -32,6 +33,7 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -236,7 +238,7 @@ class AssignmentTest {
         subscription.addMember(
             new Member(i + 1, Math.floorMod(i - groupId, memberCount), group, 0));
       }
-      new QueueAssigner(_ -> false).rebalanceQueues(subscription);
+      new QueueAssigner(_ -> false, new ShardFreeze(), Set.of()).rebalanceQueues(subscription);
       for (Member member : subscription.getMembers()) {
         queueCounts[(int) member.getMemberId()] +=
             member.getAssignmentSince(0, 0).assignedQueues().size();

@@ -4,6 +4,7 @@ import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.consumer.options.ConsumerOptions;
 import io.pomelo.client.consumer.options.StopListener;
 import io.pomelo.client.consumer.pool.HandlerPool;
+import io.pomelo.client.consumer.queue.StoppingAssignments;
 import io.pomelo.client.consumer.retry.FailureHandler;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.protocol.Clock;
@@ -23,6 +24,7 @@ public record ConsumerContext(
     IntSupplier streamIds,
     HandlerPool handlerPool,
     FailureHandler failureHandler,
+    StoppingAssignments stoppingAssignments,
     StopListener stopListener) {
   /** The interval at which a consumer polls its sources. */
   public static final Duration POLL_INTERVAL = Duration.ofMillis(20);

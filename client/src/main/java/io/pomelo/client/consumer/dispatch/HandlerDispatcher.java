@@ -59,7 +59,9 @@ public final class HandlerDispatcher implements TaskOwner {
   private final HotKeyGuard hotKeyGuard;
   private final Deadline closeDeadline;
   private List<KeyFifo> suspendedFifos = new ArrayList<>();
-  private boolean isResumeDue;
+
+  /** The {@link StoppingAssignments#getVersion} at the last resumption. */
+  private long resumedVersion;
 
   /** {@code budgetListener} runs after handled or dropped messages have left the budget. */
   public HandlerDispatcher(
@@ -85,6 +87,7 @@ public final class HandlerDispatcher implements TaskOwner {
 
   public void poll() {
     hotKeyGuard.poll();
+    boolean isResumeDue = resumedVersion != stoppingAssignments.getVersion();
     if (slowCallMonitor.checkCalls() || isResumeDue) {
       if (isResumeDue) {
         resumeFifos();
@@ -98,7 +101,7 @@ public final class HandlerDispatcher implements TaskOwner {
     return blockedKeys;
   }
 
-  Refetcher getRefetcher() {
+  public Refetcher getRefetcher() {
     return refetcher;
   }
 
@@ -183,7 +186,7 @@ public final class HandlerDispatcher implements TaskOwner {
 
   /** Continues those of the suspended FIFOs that no longer have to wait. */
   public void resumeFifos() {
-    isResumeDue = false;
+    resumedVersion = stoppingAssignments.getVersion();
     List<KeyFifo> fifos = suspendedFifos;
     suspendedFifos = new ArrayList<>();
     fifos.forEach(this::advanceFifo);
@@ -214,11 +217,19 @@ public final class HandlerDispatcher implements TaskOwner {
     closeDeadline.setAfter(context.options().closeTimeout());
   }
 
-  /** Returns whether a closing source, whose queues are stopped, need not wait for any call. */
+  /**
+   * Returns whether a closing source, whose queues are stopped, need not wait for its calls. A
+   * group that only loses its queues leaves their keys to the new owner's leases.
+   */
   public boolean isDrained() {
-    return stoppingAssignments.isEmpty()
-        || closeDeadline.hasPassed()
-        || context.handlerPool().isAbandoned();
+    return !mayAwaitCalls() || !queues.hasRunningCalls();
+  }
+
+  /** Returns whether the consumer is closing, and has time left for its running calls. */
+  public boolean mayAwaitCalls() {
+    return !context.handlerPool().mayStartCalls()
+        && !closeDeadline.hasPassed()
+        && !context.handlerPool().isAbandoned();
   }
 
   /** Returns whether {@code task} belongs to this broker group, which awaits its outcome. */
@@ -286,15 +297,15 @@ public final class HandlerDispatcher implements TaskOwner {
     if (fifo.getMessageCount() > 0 && fifo.getFirstMessage().isReleased()) {
       messages.dropMessages(fifo, 0);
     }
-    // A newer assignment may have suspended the same key.
-    isResumeDue |= queue.isStopped() && fifo.getState() == State.RUNNING;
+
     fifo.resumeWaiters();
     if (queue.isStopped()) {
       messages.removeFifo(fifo);
       stoppingAssignments.updateAssignment(queue);
     } else if (fifo.getMessageCount() == 0 && !fifo.hasDroppedMessages()) {
       messages.removeFifo(fifo);
-    } else if (!queue.isDispatchable() || stoppingAssignments.isKeyRunning(fifo)) {
+    } else if (queue.isKeyRestricted(fifo.getKey(), context.options().ordering())
+        || stoppingAssignments.isKeyRunning(fifo)) {
       // This wait lasts as long as another handler call, so it must hold no budget.
       messages.dropMessages(fifo, 0);
       suspendFifo(fifo);

@@ -9,6 +9,7 @@ import io.pomelo.client.consumer.queue.KeyFifo;
 import io.pomelo.client.consumer.queue.MessageBuffer;
 import io.pomelo.client.consumer.queue.OwnedQueue;
 import io.pomelo.client.consumer.queue.OwnedQueues;
+import io.pomelo.protocol.inspection.HandlerFailure;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -95,12 +96,23 @@ final class SlowCallMonitor {
       nextLogLine.setAfter(LOG_INTERVAL);
       LOGGER.warn("The key of {} is blocked: {}", message, description);
     }
+    long startMs = context.getClock().getWallTimeMs() - duration.toMillis();
+    KeyFifo fifo = task.getFifo();
+    if (fifo.getQueue().isStopped()) {
+      fifo.setHungCall(
+          new KeyFifo.HungCall(
+              message,
+              new HandlerFailure(message.getAttempt(), startMs, description),
+              () -> abandonCall(call, task)));
+    }
     // The call may belong to an earlier assignment, and then blocks the key of the current one.
-    OwnedQueue queue = queues.findQueue(task.getFifo().getQueue().getQueueId());
-    if (queue == null || queue.isStopped()) {
+    OwnedQueue queue = queues.findQueue(fifo.getQueue().getQueueId());
+    if (queue == null
+        || queue.isStopped()
+        || queue.isKeyRestricted(fifo.getKey(), context.options().ordering())
+        || !queue.mayContain(message)) {
       return;
     }
-    long startMs = context.getClock().getWallTimeMs() - duration.toMillis();
     if (queue.isAcknowledgedByAssignment(message.getOffset())
         || dispatcher
             .getBlockedKeys()

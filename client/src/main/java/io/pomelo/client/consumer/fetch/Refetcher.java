@@ -23,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -144,6 +145,21 @@ public final class Refetcher {
     return result;
   }
 
+  /**
+   * Passes on the position that the message at {@code offset} has in this group, if it is found.
+   */
+  public void findPosition(int queueId, long offset, LongConsumer resultHandler) {
+    replicas.fetchEntries(
+        new FetchRequest(
+            FetchRequest.NO_MEMBERSHIP, 0, queueId, offset, offset + 1, KeyHash.NO_KEY, 1),
+        buffer -> {
+          DeliveryEntries entries = new DeliveryEntries(buffer);
+          if (entries.readNext() && entries.isRecord()) {
+            resultHandler.accept(entries.getPosition());
+          }
+        });
+  }
+
   private void sendRequest(KeyFifo fifo) {
     OffsetRange range = fifo.getDroppedRange();
     long keyHash = context.options().ordering() == Ordering.BY_KEY ? fifo.getKey() : KeyHash.NO_KEY;
@@ -229,7 +245,8 @@ public final class Refetcher {
             range.startOffset(),
             range.endOffset(),
             keyHash,
-            MAX_RESPONSE_BYTES),
+            MAX_RESPONSE_BYTES,
+            context.options().isReader() ? queue.getHashRange() : null),
         buffer -> {
           if (!buffer.isReadable()) {
             context.getRuntime().schedule(RETRY_DELAY, finishRequest);

@@ -163,6 +163,12 @@ public final class StreamReceiver {
     }
   }
 
+  /** Replaces the stream, so that the entries in transit are discarded. */
+  public void reopenStream() {
+    closeCurrentStream();
+    nextSelection.setAfter(Duration.ZERO);
+  }
+
   public void close() {
     closed = true;
     closeCurrentStream();

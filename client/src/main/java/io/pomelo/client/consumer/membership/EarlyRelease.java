@@ -6,6 +6,7 @@ import io.pomelo.client.cluster.LeaderChannel;
 import io.pomelo.client.cluster.RequestException;
 import io.pomelo.client.consumer.context.ConsumerContext;
 import io.pomelo.client.consumer.options.Deadline;
+import io.pomelo.client.consumer.queue.OwnedQueues;
 import io.pomelo.protocol.consumer.BeginLeaveRequest;
 import io.pomelo.protocol.frame.FrameType;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.List;
 
 /**
  * Releases the drained queues of a closing consumer while it waits for calls in its other queues.
+ * The leader then revokes those, and only the keys of the calls stay.
  */
 final class EarlyRelease {
   /** Most consumers have left after one interval, and never send the request. */
@@ -21,7 +23,7 @@ final class EarlyRelease {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final LeaderChannel leader;
-  private final ClosingQueues queues;
+  private final OwnedQueues queues;
   private final ProgressCommitter committer;
   private final long membershipId;
   private final Deadline nextAttempt;
@@ -35,7 +37,7 @@ final class EarlyRelease {
   EarlyRelease(
       ConsumerContext context,
       LeaderChannel leader,
-      ClosingQueues queues,
+      OwnedQueues queues,
       ProgressCommitter committer,
       long membershipId) {
     this.leader = leader;
@@ -52,7 +54,8 @@ final class EarlyRelease {
     }
     nextAttempt.setAfter(INTERVAL);
     // The list precedes the commit, so the commit has the final progress of all other queues.
-    List<Integer> retainedQueueIds = queues.listRetainedQueueIds();
+    List<Integer> retainedQueueIds =
+        queues.getStoppingAssignments().listQueueIds(queues.getGroupId());
     if (retainedQueueIds.size() < retainedCount) {
       isInFlight = true;
       committer.commitProgress(

@@ -23,13 +23,19 @@ final class FailureReporter {
 
   private final LeaderChannel leader;
   private final BlockedKeys blockedKeys;
+  private final LeasedCallReporter leasedCalls;
   private final long membershipId;
   private final Deadline nextReport;
   private boolean isReporting;
   private boolean leaderHasFailures;
 
   FailureReporter(
-      ConsumerContext context, LeaderChannel leader, BlockedKeys blockedKeys, long membershipId) {
+      ConsumerContext context,
+      LeaderChannel leader,
+      BlockedKeys blockedKeys,
+      LeasedCallReporter leasedCalls,
+      long membershipId) {
+    this.leasedCalls = leasedCalls;
     this.leader = leader;
     this.blockedKeys = blockedKeys;
     this.membershipId = membershipId;
@@ -41,7 +47,7 @@ final class FailureReporter {
       return;
     }
     nextReport.setAfter(INTERVAL);
-    List<TopicFailures> topics = blockedKeys.createReport();
+    List<TopicFailures> topics = blockedKeys.createReport(leasedCalls.listMessages());
     leaderHasFailures |= !topics.isEmpty();
     if (leaderHasFailures) {
       isReporting = true;
@@ -56,6 +62,7 @@ final class FailureReporter {
                 isReporting = false;
                 leaderHasFailures = !topics.isEmpty();
                 response.acknowledgedPositions().forEach(blockedKeys::skipMessage);
+                response.acknowledgedPositions().forEach(leasedCalls::abandonCall);
               },
               failure -> isReporting = false));
     }

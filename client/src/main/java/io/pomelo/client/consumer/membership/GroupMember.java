@@ -12,7 +12,6 @@ import io.pomelo.client.consumer.fetch.ReplicaSelector;
 import io.pomelo.client.consumer.options.Deadline;
 import io.pomelo.client.consumer.options.SubscribedTopic;
 import io.pomelo.client.consumer.queue.OwnedQueues;
-import io.pomelo.client.consumer.queue.PrefetchBudget;
 import io.pomelo.client.consumer.source.MessageSource;
 import io.pomelo.client.consumer.source.SourceSet;
 import io.pomelo.client.consumer.source.TopicSet;
@@ -67,6 +66,10 @@ public final class GroupMember implements MessageSource, NodeListener {
   private State state = State.RUNNING;
   private boolean requestInFlight;
   private boolean started;
+
+  /** Whether the last update needed a newer layout. */
+  private boolean awaitsLayout;
+
   private int failureCount;
 
   /** A retry topic that is deleted and created again has another id, and no subscription. */
@@ -84,7 +87,9 @@ public final class GroupMember implements MessageSource, NodeListener {
     this.context = context;
     this.sourceSet = sourceSet;
     this.leader = context.cluster().getGroupLeader(groupId);
-    this.queues = new OwnedQueues(context.cluster().getMetadataCache(), groupId);
+    this.queues =
+        new OwnedQueues(
+            context.cluster().getMetadataCache(), groupId, context.stoppingAssignments());
     this.replicas = new ReplicaSelector(context, groupId);
     this.lease = new Deadline(context.getClock());
     this.nextRequest = new Deadline(context.getClock());
@@ -125,8 +130,8 @@ public final class GroupMember implements MessageSource, NodeListener {
   }
 
   @Override
-  public PrefetchBudget getBudget() {
-    return dispatcher.getBudget();
+  public HandlerDispatcher getDispatcher() {
+    return dispatcher;
   }
 
   /** New queues may belong to a topic that the membership lacks, which another join adds. */
@@ -182,9 +187,12 @@ public final class GroupMember implements MessageSource, NodeListener {
   }
 
   private void sendRequestIfDue() {
-    if (requestInFlight || !nextRequest.hasPassed()) {
+    if (requestInFlight
+        || !(nextRequest.hasPassed()
+            || (awaitsLayout && state == State.RUNNING && sourceSet.isCurrent()))) {
       return;
     }
+    awaitsLayout = false;
     nextRequest.setAfter(HEARTBEAT_INTERVAL);
     if ((membership == null || joinedVersion < newQueuesVersion)
         && !topics.listTopics().isEmpty()) {
@@ -276,15 +284,15 @@ public final class GroupMember implements MessageSource, NodeListener {
       replicas.setFollowerNumber(update.membershipId());
       started = true;
     }
-    if (state == State.RUNNING) {
-      membership.applyUpdate(update);
-      update.deletedTopicIds().forEach(topics::removeTopic);
-    } else {
+    if (state != State.RUNNING) {
       membership.beginClose();
       if (state != State.CLOSING || membership.getMembershipId() != update.membershipId()) {
         return;
       }
-      membership.stopReplacedQueues(update);
+    }
+    awaitsLayout = !membership.applyUpdate(update);
+    if (state == State.RUNNING) {
+      update.deletedTopicIds().forEach(topics::removeTopic);
     }
     lease.setAt(sentAtNanos + TimeUnit.MILLISECONDS.toNanos(update.leaseMs()));
     dispatcher.resumeFifos();

@@ -16,6 +16,8 @@ import io.pomelo.client.consumer.source.TopicSet;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
+import io.pomelo.protocol.consumer.HeldLease;
+import io.pomelo.protocol.consumer.KeyLeaseStatus;
 import io.pomelo.protocol.consumer.LeaveGroupRequest;
 import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.consumer.StreamClosed;
@@ -23,7 +25,6 @@ import io.pomelo.protocol.frame.FrameType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +43,10 @@ final class GroupMembership {
   private final ProgressCommitter committer;
   private final QueueReleaser releaser;
   private final FailureReporter failureReporter;
-  private @Nullable ClosingQueues closingQueues;
   private @Nullable EarlyRelease earlyRelease;
   private final QueueRestrictions restrictions;
+  private final HeldLeases leases;
+  private boolean isClosing;
   private int version;
 
   GroupMembership(
@@ -63,13 +65,20 @@ final class GroupMembership {
     this.stream =
         new StreamReceiver(context, replicas, queues, dispatcher.getBudget(), membershipId);
     this.committer = new ProgressCommitter(context, leader, queues, membershipId);
-    this.releaser = new QueueReleaser(context, queues, dispatcher, committer);
+    this.leases = new HeldLeases(context, leader, membershipId);
+    this.releaser = new QueueReleaser(queues, dispatcher, committer, leases);
+    queues.setMembershipId(membershipId);
     this.topics = topics;
     this.sourceSet = sourceSet;
     this.restrictions = new QueueRestrictions(context.options().ordering(), queues);
 
     this.failureReporter =
-        new FailureReporter(context, leader, dispatcher.getBlockedKeys(), membershipId);
+        new FailureReporter(
+            context,
+            leader,
+            dispatcher.getBlockedKeys(),
+            new LeasedCallReporter(queues.getGroupId(), leases, topics, dispatcher.getRefetcher()),
+            membershipId);
   }
 
   long getMembershipId() {
@@ -88,9 +97,7 @@ final class GroupMembership {
     stream.poll();
 
     releaser.poll();
-    if (closingQueues != null) {
-      closingQueues.poll();
-    }
+    leases.poll();
     if (earlyRelease != null) {
       earlyRelease.poll();
     }
@@ -104,19 +111,47 @@ final class GroupMembership {
   }
 
   /**
-   * Processes the assignments and revocations that are newer than the known version. An update with
-   * a queue that the consumer's layout lacks is ignored, and requested again with the newer layout.
+   * Processes the key leases, and the assignments and revocations that are newer than the known
+   * version. Returns false if the update needs a newer layout, and must be requested again.
    */
-  void applyUpdate(AssignmentUpdate update) {
+  boolean applyUpdate(AssignmentUpdate update) {
+    KeyLeaseStatus status = update.leases();
     boolean isLayoutCurrent =
-        sourceSet.requireVersion(update.metadataVersion(), leader.getLeaderId());
-    restrictions.applyUpdate(update);
-    if (update.version() <= version
-        || !(isLayoutCurrent
-            || update.assignedQueues().stream()
-                .allMatch(queueAssignment -> findTopic(queueAssignment) != null))) {
-      return;
+        sourceSet.requireLayout(
+            update.metadataVersion(),
+            status == null ? List.of() : status.decidedMoveIds(),
+            leader.getLeaderId());
+    if (status != null) {
+      leases.applyStatus(status);
+      status.heldLeases().forEach(lease -> acceptLease(lease, isLayoutCurrent));
     }
+    restrictions.applyUpdate(update);
+    boolean hasAllQueues =
+        isLayoutCurrent
+            || update.assignedQueues().stream()
+                .allMatch(assignment -> findTopic(assignment) != null);
+    if (update.version() > version && hasAllQueues) {
+      applyAssignments(update);
+    }
+    return isLayoutCurrent;
+  }
+
+  /**
+   * A response of another group, with the lease's assignment, may still be in transit. It has no
+   * effect once the layout has the move.
+   */
+  private void acceptLease(HeldLease lease, boolean isLayoutCurrent) {
+    boolean isLocal = lease.assignment().groupId() == queues.getGroupId();
+    if (sourceSet.stopAssignment(lease.assignment()) && isLocal) {
+      // The queue was split, and its entries in transit include the keys of other queues.
+      stream.reopenStream();
+    }
+    if (isLocal || isLayoutCurrent || isClosing) {
+      leases.addLease(lease);
+    }
+  }
+
+  private void applyAssignments(AssignmentUpdate update) {
     List<OwnedQueue> assignedQueues = new ArrayList<>();
     List<OwnedQueue> replacedQueues = new ArrayList<>();
     for (QueueAssignment queueAssignment : update.assignedQueues()) {
@@ -131,7 +166,10 @@ final class GroupMembership {
     }
     restrictions.applyUpdate(update);
     dispatcher.stopQueues(replacedQueues);
-    update.revokedQueueIds().forEach(releaser::revokeQueue);
+    if (isClosing) {
+      dispatcher.stopQueues(assignedQueues);
+    }
+    releaser.revokeQueues(update.revokedQueueIds());
     stream.updateQueues(List.of(), assignedQueues);
     version = update.version();
   }
@@ -150,33 +188,29 @@ final class GroupMembership {
 
   /** Repeating this has no effect. */
   void beginClose() {
-    if (closingQueues == null) {
-      closingQueues =
-          new ClosingQueues(context.handlerPool(), queues, dispatcher, stream, releaser);
-      closingQueues.stopIdleQueues();
+    if (!isClosing) {
+      isClosing = true;
+      stream.close();
+      dispatcher.stopQueues(queues.listQueues());
     }
     // A consumer that leaves only this broker group may join it again, and get the same membership.
-    if (earlyRelease == null && context.handlerPool().isClosing()) {
-      earlyRelease = new EarlyRelease(context, leader, closingQueues, committer, membershipId);
+    if (earlyRelease == null && !context.handlerPool().mayStartCalls()) {
+      earlyRelease = new EarlyRelease(context, leader, queues, committer, membershipId);
     }
-  }
-
-  /** Stops the queues whose assignments {@code update} replaces, after {@link #beginClose}. */
-  void stopReplacedQueues(AssignmentUpdate update) {
-    dispatcher.stopQueues(
-        update.assignedQueues().stream()
-            .filter(queueAssignment -> queueAssignment.epoch() > version)
-            .map(queueAssignment -> queues.findQueue(queueAssignment.queueId()))
-            .filter(Objects::nonNull)
-            .toList());
   }
 
   /** Returns whether all progress is known, after {@link #beginClose}. */
   boolean isReadyToLeave() {
-    return closingQueues != null
-        && closingQueues.isStopped()
-        && dispatcher.isDrained()
+    return dispatcher.isDrained()
+        && (!dispatcher.mayAwaitCalls() || !mayHoldLeases())
         && !committer.isCommitting();
+  }
+
+  /** During a move, this group may yet receive the leases of any running call. */
+  private boolean mayHoldLeases() {
+    return context.cluster().getMetadataCache().getMetadata().getShards().moves().isEmpty()
+        ? !leases.listRunningFifos().isEmpty()
+        : !context.stoppingAssignments().isEmpty();
   }
 
   /** Commits the final progress, leaves the group, and then runs {@code completion}. */
@@ -184,7 +218,7 @@ final class GroupMembership {
     committer.commitProgress(
         context.cluster().getRequestTimeout(),
         Callback.of(
-            response -> sendLeave(completion),
+            response -> leases.sendReports(() -> sendLeave(completion)),
             failure -> {
               // A restore can remove a broker group together with its progress.
               if (context

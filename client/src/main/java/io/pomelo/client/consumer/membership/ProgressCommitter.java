@@ -27,9 +27,6 @@ final class ProgressCommitter {
   private final long membershipId;
   private final Deadline nextCommit;
 
-  /** Revoked queues whose handlers may still be running. */
-  private final List<OwnedQueue> revokedQueues = new ArrayList<>();
-
   private boolean committing;
 
   ProgressCommitter(
@@ -41,9 +38,10 @@ final class ProgressCommitter {
     this.nextCommit = new Deadline(context.getClock());
   }
 
-  /** Releases each of {@code stoppedQueues} as soon as its running handlers have returned. */
-  void releaseQueues(List<OwnedQueue> stoppedQueues) {
-    revokedQueues.addAll(stoppedQueues);
+  /** Releases a {@linkplain OwnedQueue#isReleasable releasable} queue at the next poll. */
+  void releaseQueue(OwnedQueue queue) {
+    queue.markProgressChanged();
+    nextCommit.setAfter(Duration.ZERO);
   }
 
   boolean isCommitting() {
@@ -51,12 +49,7 @@ final class ProgressCommitter {
   }
 
   void poll() {
-    revokedQueues.stream()
-        .filter(OwnedQueue::isReleasable)
-        .forEach(OwnedQueue::markProgressChanged);
-    if (revokedQueues.removeIf(OwnedQueue::isReleasable)) {
-      nextCommit.setAfter(Duration.ZERO);
-    }
+
     if (!committing && nextCommit.hasPassed()) {
       nextCommit.setAfter(context.options().commitInterval());
       commitProgress(

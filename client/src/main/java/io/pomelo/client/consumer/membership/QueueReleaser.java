@@ -1,96 +1,58 @@
 package io.pomelo.client.consumer.membership;
 
-import io.pomelo.client.consumer.context.ConsumerContext;
 import io.pomelo.client.consumer.dispatch.HandlerDispatcher;
-import io.pomelo.client.consumer.pool.HandlerTask;
-import io.pomelo.client.consumer.pool.HandlerWorker;
 import io.pomelo.client.consumer.queue.OwnedQueue;
 import io.pomelo.client.consumer.queue.OwnedQueues;
-import io.pomelo.client.consumer.queue.Revocation;
-import java.util.ArrayList;
-import java.util.HashMap;
+import io.pomelo.protocol.consumer.HeldLease;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
-/** Advances one membership's {@link Revocation}s, and passes drained queues to the committer. */
+/**
+ * Releases one membership's revoked queues at once, and leases the keys of their running calls.
+ * Below format version 4, a queue waits for those calls instead.
+ */
 final class QueueReleaser {
-  private final ConsumerContext context;
   private final OwnedQueues queues;
   private final HandlerDispatcher dispatcher;
   private final ProgressCommitter committer;
-  private final List<Revocation> revocations = new ArrayList<>();
+  private final HeldLeases leases;
+  private final Set<OwnedQueue> revokedQueues = new LinkedHashSet<>();
 
   QueueReleaser(
-      ConsumerContext context,
       OwnedQueues queues,
       HandlerDispatcher dispatcher,
-      ProgressCommitter committer) {
-    this.context = context;
+      ProgressCommitter committer,
+      HeldLeases leases) {
     this.queues = queues;
     this.dispatcher = dispatcher;
     this.committer = committer;
+    this.leases = leases;
   }
 
-  /** Starts to release a queue at the next poll. Repeating this has no effect. */
-  void revokeQueue(int queueId) {
-    OwnedQueue queue = queues.findQueue(queueId);
-    if (queue != null && !queue.isStopped() && !queue.isRevoked()) {
-      Revocation revocation = new Revocation(queue);
-      queue.setRevocation(revocation);
-      revocations.add(revocation);
-    }
-  }
-
-  boolean hasRevocations() {
-    return !revocations.isEmpty();
+  /** Stops the queues, which the next poll releases. Repeating this has no effect. */
+  void revokeQueues(List<Integer> queueIds) {
+    List<OwnedQueue> stopped =
+        queueIds.stream().map(queues::findQueue).filter(Objects::nonNull).toList();
+    dispatcher.stopQueues(stopped);
+    revokedQueues.addAll(stopped);
   }
 
   void poll() {
-    if (revocations.isEmpty()) {
-      return;
-    }
-    updatePauses();
-    List<OwnedQueue> drainedQueues =
-        revocations.stream()
-            .map(Revocation::getQueue)
-            .filter(queue -> queue.isStopped() || !queue.hasRunningTasksOfAnyAssignment())
-            .toList();
-    dispatcher.stopQueues(drainedQueues);
-    committer.releaseQueues(drainedQueues);
-    revocations.removeIf(revocation -> revocation.getQueue().isStopped());
+    revokedQueues.removeIf(queue -> queue.isRemoved() || tryRelease(queue));
   }
 
-  private void updatePauses() {
-    Map<Integer, Long> callNanosByQueueId = measureLongestCalls();
-    boolean hasChange = false;
-    for (Revocation revocation : revocations) {
-      OwnedQueue queue = revocation.getQueue();
-      if (!queue.isStopped()
-          && revocation.updatePause(callNanosByQueueId.getOrDefault(queue.getQueueId(), 0L))) {
-        queues.repositionQueue(queue);
-        hasChange = true;
-      }
+  private boolean tryRelease(OwnedQueue queue) {
+    if (queue.isReleasable()) {
+      committer.releaseQueue(queue);
+      return true;
     }
-    if (hasChange) {
-      dispatcher.resumeFifos();
-      context.handlerPool().cancelStoppedTasks();
+    if (leases.isAvailable()) {
+      queues.removeQueue(queue);
+      leases.addLease(
+          new HeldLease(queue.getTopicId(), queue.getAssignmentId(), queue.getHashRange()));
     }
-  }
-
-  /** Includes the calls of earlier assignments. */
-  private Map<Integer, Long> measureLongestCalls() {
-    Map<Integer, Long> callNanosByQueueId = new HashMap<>();
-    long nowNanos = context.getClock().getMonotonicNanos();
-    for (HandlerWorker.Call call : context.handlerPool().listRunningCalls()) {
-      for (HandlerTask task : call.work().listTasks()) {
-        if (dispatcher.isRunning(task)) {
-          callNanosByQueueId.merge(
-              task.getFifo().getQueue().getQueueId(),
-              nowNanos - call.work().getStartNanos(),
-              Math::max);
-        }
-      }
-    }
-    return callNanosByQueueId;
+    return leases.isAvailable();
   }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.consumer.LeasedKeys;
 import io.pomelo.protocol.record.MessageRecord;
+import java.util.List;
 
 /** The messages that a consumer handles serially. */
 public enum Ordering {
@@ -30,5 +31,19 @@ public enum Ordering {
       case BY_QUEUE -> !keys.isEmpty();
       case NONE -> false;
     };
+  }
+
+  /** Returns what a member leases for the running calls of {@code fifoKeys}. */
+  public LeasedKeys toLeasedKeys(List<Long> fifoKeys) {
+    return switch (this) {
+      case BY_KEY -> new LeasedKeys(false, fifoKeys, List.of());
+      case BY_QUEUE -> fifoKeys.isEmpty() ? LeasedKeys.NONE : LeasedKeys.ALL;
+      case NONE -> new LeasedKeys(false, List.of(), fifoKeys);
+    };
+  }
+
+  /** Returns whether {@code keys} include the FIFO with {@code fifoKey}. */
+  public boolean isLeased(long fifoKey, LeasedKeys keys) {
+    return this == NONE ? keys.containsOffset(fifoKey) : keys.containsKeyHash(fifoKey);
   }
 }

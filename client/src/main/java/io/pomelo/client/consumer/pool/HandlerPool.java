@@ -3,7 +3,6 @@ package io.pomelo.client.consumer.pool;
 import io.pomelo.client.BatchHandler;
 import io.pomelo.client.consumer.options.ApplicationHandler;
 import io.pomelo.client.consumer.options.ConsumerOptions;
-import io.pomelo.client.consumer.options.Deadline;
 import io.pomelo.client.consumer.options.StopListener;
 import io.pomelo.protocol.Clock;
 import java.io.Flushable;
@@ -37,7 +36,6 @@ public final class HandlerPool {
 
   private static final int TASKS_PER_MEAN = 64;
   private static final long MIN_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final Duration RECENT_CALL_PERIOD = Duration.ofMinutes(1);
 
   private record Flush(long startNanos) implements HandlerWorker.Work {
     @Override
@@ -72,7 +70,6 @@ public final class HandlerPool {
 
   private volatile long meanTaskNanos = WorkerCounts.MIN_WAIT_NANOS;
   private volatile boolean closing;
-  private volatile boolean resumed;
   private volatile boolean stopped;
   private volatile long reportThresholdBytes;
 
@@ -83,9 +80,6 @@ public final class HandlerPool {
 
   /** Whether the ready tasks needed over {@link #MIN_BACKLOG_NANOS} at the last poll. */
   private boolean hasBacklog;
-
-  private final Deadline longestCallExpiry;
-  private long longestCallNanos;
 
   public HandlerPool(
       ConsumerOptions options,
@@ -98,7 +92,7 @@ public final class HandlerPool {
     this.workerCounts = new WorkerCounts(options.concurrency());
     this.clock = clock;
     this.starvationProbe = new StarvationProbe(clock);
-    this.longestCallExpiry = new Deadline(clock);
+
     this.eventLoop = eventLoop;
     this.stopListener = stopListener;
     Flushable output = options.output();
@@ -117,26 +111,20 @@ public final class HandlerPool {
     return worker != null && eventLoop.equals(worker.getEventLoop());
   }
 
-  /** Prevents handler calls until {@link #resumeCalls}. Any thread may call this. */
+  /** Prevents further handler calls. Any thread may call this. */
   public void markClosing() {
     closing = true;
   }
 
-  public boolean isClosing() {
-    return closing;
-  }
-
-  /** Allows calls in the queues that a closing consumer still holds, unless it is stopped. */
-  public void resumeCalls() {
-    resumed = true;
-  }
-
   /** Any thread may call this. */
   public boolean mayStartCalls() {
-    return !closing || (resumed && !stopped);
+    return !closing;
   }
 
-  /** Prevents further handler calls, permanently. Any thread may call this. */
+  /**
+   * Like {@link #markClosing}, for a consumer that has failed or that a handler has closed. Any
+   * thread may call this.
+   */
   public void markStopped() {
     stopped = true;
     closing = true;
@@ -167,14 +155,9 @@ public final class HandlerPool {
     unreportedBytes.set(0);
     prefetcher.loadFifos(tasks);
     long meanNanos = meanTaskNanos;
-    if (longestCallExpiry.hasPassed()) {
-      longestCallNanos = 0;
-    }
+
     for (HandlerTask task : tasks) {
-      if (task.getDurationNanos() > longestCallNanos) {
-        longestCallNanos = task.getDurationNanos();
-        longestCallExpiry.setAfter(RECENT_CALL_PERIOD);
-      }
+
       meanNanos += (task.getDurationNanos() - meanNanos) / TASKS_PER_MEAN;
       if (!abandoned) {
         task.reportOutcome();
@@ -200,11 +183,6 @@ public final class HandlerPool {
     if (!readyTasks.isEmpty() || (flusher != null && flusher.isFlushDue())) {
       startWorker();
     }
-  }
-
-  /** Returns the duration of the longest of the calls that have returned most recently. */
-  public Duration getLongestRecentCall() {
-    return Duration.ofNanos(longestCallNanos);
   }
 
   /** Returns whether tasks wait for a worker. */

@@ -4,6 +4,7 @@ import io.pomelo.protocol.inspection.BlockingMessage;
 import io.pomelo.protocol.inspection.HandlerFailure;
 import io.pomelo.protocol.inspection.ReportFailuresRequest;
 import io.pomelo.protocol.inspection.TopicFailures;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,22 +86,27 @@ public final class BlockedKeys {
         .removeIf(entry -> entry.queue.isStopped() || !entry.queue.isPending(entry.getOffset()));
   }
 
-  public List<TopicFailures> createReport() {
+  /** The report also has {@code leasedByTopicId}, the hung calls of released queues. */
+  public List<TopicFailures> createReport(Map<Integer, List<BlockingMessage>> leasedByTopicId) {
     removeResolvedEntries();
     // The response must not affect an entry that a later assignment puts in place of one of these.
     entriesByPosition.values().forEach(entry -> entry.wasReported = true);
+    List<Map.Entry<Integer, BlockingMessage>> messages = new ArrayList<>();
+    leasedByTopicId.forEach(
+        (topicId, leased) -> leased.forEach(message -> messages.add(Map.entry(topicId, message))));
+    entriesByPosition
+        .values()
+        .forEach(entry -> messages.add(Map.entry(entry.queue.getTopicId(), entry.description)));
     Map<Integer, Long> countsByTopicId =
-        entriesByPosition.values().stream()
-            .collect(
-                Collectors.groupingBy(
-                    BlockedKeys::getTopicId, TreeMap::new, Collectors.counting()));
+        messages.stream()
+            .collect(Collectors.groupingBy(Map.Entry::getKey, TreeMap::new, Collectors.counting()));
     Map<Integer, List<BlockingMessage>> oldestByTopicId =
-        entriesByPosition.values().stream()
+        messages.stream()
             .limit(ReportFailuresRequest.MAX_MESSAGES)
             .collect(
                 Collectors.groupingBy(
-                    BlockedKeys::getTopicId,
-                    Collectors.mapping(entry -> entry.description, Collectors.toList())));
+                    Map.Entry::getKey,
+                    Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
     return countsByTopicId.entrySet().stream()
         .map(
             topic ->
@@ -121,9 +127,5 @@ public final class BlockedKeys {
       entry.isSkipped = true;
       entry.endWaiting();
     }
-  }
-
-  private static int getTopicId(Entry entry) {
-    return entry.queue.getTopic().metadata().topicId();
   }
 }

@@ -12,6 +12,7 @@ import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.client.consumer.origin.UnsubscribedTopicException;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.record.RecordOrigin;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
@@ -41,6 +42,7 @@ public final class BufferedMessage implements ReceivedMessage {
   private final @Nullable OriginTopic originTopic;
   private @Nullable BufferedMessage next;
   private @Nullable String releasedKey;
+  private @Nullable RecordOrigin releasedOrigin;
   private boolean refetched;
   private int localFailureCount;
 
@@ -188,6 +190,14 @@ public final class BufferedMessage implements ReceivedMessage {
         && !options.selectorsByTopic().containsKey(origin.topic())) {
       throw new UnsubscribedTopicException(origin.topic());
     }
+  }
+
+  OwnedQueue getQueue() {
+    return queue;
+  }
+
+  public long getKeyHash() {
+    return MessageRecord.getKeyHash(wrapRecord(), 0);
   }
 
   public long getPosition() {

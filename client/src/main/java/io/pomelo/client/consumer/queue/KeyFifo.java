@@ -1,6 +1,7 @@
 package io.pomelo.client.consumer.queue;
 
 import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.inspection.HandlerFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +19,13 @@ public final class KeyFifo {
     void markAwaited();
   }
 
+  /**
+   * A call of a stopped assignment that blocks its key.
+   *
+   * @param abandonment interrupts the call, and frees its key
+   */
+  public record HungCall(BufferedMessage message, HandlerFailure failure, Runnable abandonment) {}
+
   public enum State {
     /** Just created, or removed. */
     IDLE,
@@ -26,8 +34,8 @@ public final class KeyFifo {
      */
     RUNNING,
     /**
-     * For a retry delay, a refetch, the lease, a paused queue, or the key's call of an earlier
-     * assignment.
+     * For a retry delay, a refetch, the lease, or the key's call of an earlier assignment or
+     * another member.
      */
     WAITING
   }
@@ -48,6 +56,7 @@ public final class KeyFifo {
   private int reservedBytes;
 
   private @Nullable RunningTask runningTask;
+  private @Nullable HungCall hungCall;
 
   /** Continue the FIFOs of this key in other queues once this one is no longer running. */
   private @Nullable List<Runnable> waiters;
@@ -67,6 +76,19 @@ public final class KeyFifo {
 
   public State getState() {
     return state;
+  }
+
+  public boolean isRunning() {
+    return state == State.RUNNING;
+  }
+
+  public @Nullable HungCall findHungCall() {
+    return hungCall;
+  }
+
+  /** Call this only in a stopped queue, where the FIFO ends with its call. */
+  public void setHungCall(HungCall call) {
+    hungCall = call;
   }
 
   public void setState(State newState) {

@@ -5,6 +5,7 @@ import io.netty.util.collection.LongObjectHashMap;
 import io.pomelo.client.consumer.options.Ordering;
 import io.pomelo.client.consumer.options.PollDemand;
 import io.pomelo.client.consumer.options.SubscribedTopic;
+import io.pomelo.protocol.consumer.AssignmentId;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.consumer.LeasedKeys;
 import io.pomelo.protocol.consumer.OffsetRange;
@@ -12,6 +13,7 @@ import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.consumer.QueueCommit;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,6 +32,7 @@ public final class OwnedQueue {
   private final OwnedQueues owner;
   private final SubscribedTopic topic;
   private final QueueMetadata metadata;
+  private final AssignmentId assignmentId;
 
   /** What other members have acknowledged. */
   private QueueProgress assignmentProgress;
@@ -56,6 +59,9 @@ public final class OwnedQueue {
   /** Whether the restriction leaves no message to handle. */
   private boolean isWithheld;
 
+  /** The queue from which a reader has continued here, after a split or a move. */
+  private @Nullable OwnedQueue origin;
+
   /** No commit acknowledges this offset or a higher one; see {@link #limitCommits}. */
   private long commitEndOffset = Long.MAX_VALUE;
 
@@ -66,14 +72,13 @@ public final class OwnedQueue {
 
   private boolean stopped;
   private boolean removed;
-  private @Nullable Revocation revocation;
 
   /**
    * The end of the highest gap that a refetch has returned; see {@link #acknowledgeExpiredOffsets}.
    */
   private long refetchedGapEndOffset;
 
-  /** Whether the queue is paused or stopped. */
+  /** Equals {@link #stopped}, for the handler threads. */
   private volatile boolean halted;
 
   OwnedQueue(OwnedQueues owner, SubscribedTopic topic, QueueAssignment queueAssignment) {
@@ -86,6 +91,8 @@ public final class OwnedQueue {
     this.queueId = queueAssignment.queueId();
     this.queueIndex = metadata.index();
     this.epoch = queueAssignment.epoch();
+    this.assignmentId =
+        new AssignmentId(owner.getGroupId(), owner.getMembershipId(), queueId, epoch);
     this.hasAssignmentRanges = !assignmentProgress.ranges().isEmpty();
     this.topicName = topic.metadata().name();
     this.isRetryQueue = topic.isRetryTopic();
@@ -99,6 +106,34 @@ public final class OwnedQueue {
 
   public SubscribedTopic getTopic() {
     return topic;
+  }
+
+  public int getTopicId() {
+    return topic.metadata().topicId();
+  }
+
+  public AssignmentId getAssignmentId() {
+    return assignmentId;
+  }
+
+  public HashRange getHashRange() {
+    return metadata.hashRange();
+  }
+
+  /** Skips what the stopped {@code previous} has handled, or will have when its calls return. */
+  public void continueFrom(OwnedQueue previous) {
+    origin = previous;
+    hasAssignmentRanges = true;
+    if (previous.origin != null && nextOffset >= previous.origin.nextOffset) {
+      previous.origin = null;
+    }
+  }
+
+  private boolean wasHandledInOrigin(long offset) {
+    return origin != null
+        && (offset < origin.nextOffset
+            ? !origin.isPending(offset)
+            : origin.wasHandledInOrigin(offset));
   }
 
   public String getTopicName() {
@@ -123,9 +158,13 @@ public final class OwnedQueue {
     return metadata;
   }
 
-  /** Returns false while the queue is paused, stopped or withheld. */
+  /** Returns false while the queue is stopped or withheld. */
   public boolean isReadable() {
     return !halted && !isWithheld;
+  }
+
+  public boolean isKeyRestricted(long fifoKey, Ordering ordering) {
+    return isRestricted() && ordering.isLeased(fifoKey, restrictedKeys);
   }
 
   public boolean isRestricted() {
@@ -197,7 +236,7 @@ public final class OwnedQueue {
 
   /** Returns whether an earlier owner acknowledged {@code offset}. Offsets must not decrease. */
   private boolean trySkipAcknowledged(long offset) {
-    if (offset < assignmentProgress.watermark()) {
+    if (offset < assignmentProgress.watermark() || wasHandledInOrigin(offset)) {
       return true;
     }
     List<OffsetRange> ranges = assignmentProgress.ranges();
@@ -217,7 +256,12 @@ public final class OwnedQueue {
   }
 
   public boolean isAcknowledgedByAssignment(long offset) {
-    return assignmentProgress.containsOffset(offset);
+    return assignmentProgress.containsOffset(offset) || wasHandledInOrigin(offset);
+  }
+
+  /** Returns false for a message of an earlier assignment that a split may have put elsewhere. */
+  public boolean mayContain(BufferedMessage message) {
+    return message.getQueue().getHashRange().equals(getHashRange());
   }
 
   public boolean isPending(long offset) {
@@ -280,8 +324,12 @@ public final class OwnedQueue {
 
   /** Returns a commit of everything acknowledged so far. */
   public QueueCommit takeCommit() {
-    acknowledgeExpiredOffsets();
     progressChanged = false;
+    return new QueueCommit(queueId, epoch, computeProgress(), isReleasable());
+  }
+
+  public QueueProgress computeProgress() {
+    acknowledgeExpiredOffsets();
     QueueProgress progress = pendingOffsets.getComplement(nextOffset);
     if (commitEndOffset < nextOffset) {
       progress = progress.truncateAt(commitEndOffset);
@@ -289,7 +337,7 @@ public final class OwnedQueue {
     if (hasAssignmentRanges) {
       progress = progress.mergeWith(assignmentProgress);
     }
-    return new QueueCommit(queueId, epoch, progress, isReleasable());
+    return progress;
   }
 
   /** Returns whether the progress is final: no handler call is running or can start. */
@@ -297,8 +345,8 @@ public final class OwnedQueue {
     return stopped && !hasRunningTasksOfAnyAssignment();
   }
 
-  public boolean hasRunningTasksOfAnyAssignment() {
-    return hasRunningTasks() || owner.getStoppingAssignments().containsQueue(getQueueId());
+  private boolean hasRunningTasksOfAnyAssignment() {
+    return hasRunningTasks() || owner.getStoppingAssignments().hasCallsIn(this);
   }
 
   public @Nullable KeyFifo findFifo(long fifoKey) {
@@ -348,33 +396,13 @@ public final class OwnedQueue {
   public void markStopped() {
     acknowledgeExpiredOffsets();
     stopped = true;
-    setPaused(true);
-  }
-
-  /** Prevents or allows further handler calls, unless the queue is stopped. */
-  void setPaused(boolean isPaused) {
-    halted = isPaused || stopped;
+    halted = true;
     owner.onHaltChanged();
   }
 
-  /** Returns whether the queue is neither paused nor stopped. Any thread may call this. */
+  /** Returns whether the queue is not stopped. Any thread may call this. */
   public boolean isDispatchable() {
     return !halted;
-  }
-
-  public boolean isRevoked() {
-    return revocation != null;
-  }
-
-  public void setRevocation(Revocation revocation) {
-    this.revocation = revocation;
-  }
-
-  /** Call this before the FIFO of the call advances. */
-  public void onCallReturned(long durationNanos) {
-    if (revocation != null) {
-      revocation.onCallReturned(durationNanos);
-    }
   }
 
   public boolean isStopped() {

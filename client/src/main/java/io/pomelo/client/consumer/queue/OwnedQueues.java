@@ -4,6 +4,7 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.client.consumer.options.SubscribedTopic;
+import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import java.util.ArrayList;
@@ -25,11 +26,14 @@ public final class OwnedQueues {
 
   private List<OwnedQueue> changedQueues = new ArrayList<>();
   private final Set<OwnedQueue> repositionedQueues = new LinkedHashSet<>();
-  private final StoppingAssignments stoppingAssignments = new StoppingAssignments();
+  private final StoppingAssignments stoppingAssignments;
+  private long membershipId = FetchRequest.NO_MEMBERSHIP;
   private volatile int queueCount;
   private final AtomicLong haltVersion = new AtomicLong();
 
-  public OwnedQueues(MetadataCache metadataCache, int groupId) {
+  public OwnedQueues(
+      MetadataCache metadataCache, int groupId, StoppingAssignments stoppingAssignments) {
+    this.stoppingAssignments = stoppingAssignments;
     this.metadataCache = metadataCache;
     this.clusterId = metadataCache.getMetadata().getClusterId();
     this.groupId = groupId;
@@ -42,6 +46,15 @@ public final class OwnedQueues {
 
   public int getGroupId() {
     return groupId;
+  }
+
+  long getMembershipId() {
+    return membershipId;
+  }
+
+  /** Sets the membership of the queues that are added from now on. */
+  public void setMembershipId(long membershipId) {
+    this.membershipId = membershipId;
   }
 
   public StoppingAssignments getStoppingAssignments() {
@@ -59,8 +72,8 @@ public final class OwnedQueues {
   }
 
   /**
-   * Changes after any queue is paused or stopped. Until then, a handler thread need not read its
-   * queue, which the event loop keeps writing to.
+   * Changes after any queue is stopped. Until then, a handler thread need not read its queue, which
+   * the event loop keeps writing to.
    */
   public long getHaltVersion() {
     return haltVersion.get();
@@ -96,6 +109,11 @@ public final class OwnedQueues {
   /** A bijection that spreads runs of ids, which would make the map's linear probing slow. */
   private static int scrambleId(int queueId) {
     return Integer.reverse(queueId * 0x9e3779b9);
+  }
+
+  /** Returns whether a stopped queue of this broker group has a running call. */
+  public boolean hasRunningCalls() {
+    return !stoppingAssignments.listQueueIds(groupId).isEmpty();
   }
 
   public List<OwnedQueue> listQueues() {

@@ -11,7 +11,6 @@ import io.pomelo.client.consumer.options.Ordering;
 import io.pomelo.client.consumer.options.SubscribedTopic;
 import io.pomelo.client.consumer.queue.OwnedQueue;
 import io.pomelo.client.consumer.queue.OwnedQueues;
-import io.pomelo.client.consumer.queue.PrefetchBudget;
 import io.pomelo.client.consumer.source.MessageSource;
 import io.pomelo.client.consumer.source.SourceSet;
 import io.pomelo.client.consumer.source.TopicSet;
@@ -33,9 +32,13 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Reads all queues of some topics in one broker group without a consumer group. It polls the
@@ -59,9 +62,14 @@ public final class QueueReader implements MessageSource {
   private final Deadline latestDescribe;
 
   /** The known end offset of each queue that is in {@link #unreadQueues} or being fetched. */
-  private final Map<Integer, Long> endOffsetsByQueueId = new HashMap<>();
+  private final Map<OwnedQueue, Long> endOffsetsByQueue = new HashMap<>();
 
   private final ArrayDeque<OwnedQueue> unreadQueues = new ArrayDeque<>();
+
+  /** The responses whose metadata version the consumer is still loading. */
+  private final Map<SubscribedTopic, DescribeQueuesResponse> unverifiedDescriptions =
+      new LinkedHashMap<>();
+
   private final Set<Integer> describedTopicIds = new HashSet<>();
 
   /** The {@link RestoreGeneration} of the history to which the offsets refer. */
@@ -79,7 +87,9 @@ public final class QueueReader implements MessageSource {
     lease.setAfter(UNLIMITED_LEASE);
     this.context = context;
     this.sourceSet = sourceSet;
-    this.queues = new OwnedQueues(context.cluster().getMetadataCache(), groupId);
+    this.queues =
+        new OwnedQueues(
+            context.cluster().getMetadataCache(), groupId, context.stoppingAssignments());
     this.replicas = new ReplicaSelector(context, groupId);
     this.dispatcher =
         new HandlerDispatcher(
@@ -99,6 +109,12 @@ public final class QueueReader implements MessageSource {
   @Override
   public void poll() {
     dispatcher.poll();
+    if (!unverifiedDescriptions.isEmpty()) {
+      Map<SubscribedTopic, DescribeQueuesResponse> descriptions =
+          new LinkedHashMap<>(unverifiedDescriptions);
+      unverifiedDescriptions.clear();
+      descriptions.forEach(this::applyDescriptions);
+    }
     // The descriptions of many queues take long, and delay the fetches on the same connection.
     boolean isRoundDue =
         (nextDescribe.hasPassed() && unreadQueues.isEmpty()) || latestDescribe.hasPassed();
@@ -129,8 +145,8 @@ public final class QueueReader implements MessageSource {
   }
 
   @Override
-  public PrefetchBudget getBudget() {
-    return dispatcher.getBudget();
+  public HandlerDispatcher getDispatcher() {
+    return dispatcher;
   }
 
   @Override
@@ -140,9 +156,46 @@ public final class QueueReader implements MessageSource {
         UnconvertedQueues.checkNone(topic.metadata(), "an ordered reader");
       }
       topics.updateTopic(topic);
+      dispatcher.dropQueues(
+          queues.listTopicQueues(topic.metadata().topicId()).stream()
+              .filter(
+                  queue ->
+                      !queue
+                          .getHashRange()
+                          .equals(
+                              Objects.requireNonNull(
+                                      topic
+                                          .metadata()
+                                          .findQueue(queues.getGroupId(), queue.getQueueId()))
+                                  .hashRange()))
+              .toList());
     } catch (PomeloException refusal) {
       context.stopListener().onStopRequested(refusal);
     }
+  }
+
+  /**
+   * Offsets survive splits and moves, so a queue continues where the one that had its keys ended.
+   */
+  @Override
+  public void continueQueues(SubscribedTopic topic, List<OwnedQueue> previousQueues) {
+    NavigableMap<Long, OwnedQueue> endedByFirstHash = new TreeMap<>();
+    previousQueues.stream()
+        .filter(queue -> queue.isRemoved() && !queue.getMetadata().isSealed())
+        .forEach(queue -> endedByFirstHash.put(queue.getHashRange().start(), queue));
+    if (closing || endedByFirstHash.isEmpty()) {
+      return;
+    }
+    for (QueueMetadata queue : topic.metadata().listQueues(queues.getGroupId())) {
+      Map.Entry<Long, OwnedQueue> ended = endedByFirstHash.floorEntry(queue.hashRange().start());
+      if (ended != null
+          && ended.getValue().getHashRange().contains(queue.hashRange().start())
+          && queues.findQueue(queue.queueId()) == null) {
+        addQueue(topic, queue.queueId(), ended.getValue().computeProgress().watermark())
+            .continueFrom(ended.getValue());
+      }
+    }
+    latestDescribe.setAfter(Duration.ZERO);
   }
 
   @Override
@@ -169,13 +222,7 @@ public final class QueueReader implements MessageSource {
               describeCount--;
               postponeNextRound();
               checkGeneration(response.restoreGeneration());
-              describedTopicIds.add(request.topicId());
-              sourceSet.requireVersion(response.metadataVersion(), replicas.getRequestNodeId());
-              SubscribedTopic current = topics.findTopic(request.topicId());
-              if (!closing && current != null) {
-                response.queues().forEach(description -> updateQueue(current, description));
-                sendFetches();
-              }
+              applyDescriptions(topic, response);
             },
             failure -> {
               if (failure.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND) {
@@ -184,6 +231,29 @@ public final class QueueReader implements MessageSource {
                 describeCount--;
               }
             }));
+  }
+
+  /**
+   * The offsets of a queue that has been split since {@code requested} do not fit its other keys.
+   */
+  private void applyDescriptions(SubscribedTopic requested, DescribeQueuesResponse response) {
+    int topicId = requested.metadata().topicId();
+    boolean isCurrent =
+        sourceSet.requireLayout(
+            response.metadataVersion(), response.decidedMoveIds(), replicas.getRequestNodeId());
+    if (closing || !requested.equals(topics.findTopic(topicId))) {
+      return;
+    }
+    if (isCurrent) {
+      describedTopicIds.add(topicId);
+      unverifiedDescriptions.remove(requested);
+    } else {
+      unverifiedDescriptions.putIfAbsent(requested, response);
+    }
+    response.queues().stream()
+        .filter(description -> isCurrent || queues.findQueue(description.queueId()) != null)
+        .forEach(description -> updateQueue(requested, description));
+    sendFetches();
   }
 
   /** Pauses for twice the duration of slow rounds. A single one may be due to a failed replica. */
@@ -197,7 +267,7 @@ public final class QueueReader implements MessageSource {
 
   /** A restore reuses offsets, and nothing records from which one on the messages are new. */
   private void checkGeneration(long reportedGeneration) {
-    if (describedTopicIds.isEmpty()) {
+    if (describedTopicIds.isEmpty() && queues.getQueueCount() == 0) {
       generation = reportedGeneration;
     } else if (reportedGeneration > generation) {
       context
@@ -214,15 +284,10 @@ public final class QueueReader implements MessageSource {
   private void updateQueue(SubscribedTopic topic, QueueDescription description) {
     OwnedQueue queue = queues.findQueue(description.queueId());
     if (queue == null) {
-      QueueMetadata metadata =
-          topic.metadata().findQueue(queues.getGroupId(), description.queueId());
-      if (metadata == null) {
+      if (!topic.hasQueue(queues.getGroupId(), description.queueId())) {
         return;
       }
-      // All messages of a queue that was opened after the start are later than the start.
-      boolean skipsExisting =
-          context.options().startPosition() == StartPosition.LATEST
-              && metadata.openedVersion() <= sourceSet.getStartVersion();
+      boolean skipsExisting = context.options().startPosition() == StartPosition.LATEST;
       Long offset = skipsExisting ? description.endOffset() : description.startOffset();
       if (skipsExisting && context.startTime().hasReturned()) {
         offset = lateStartOffsets.takeOffset(topic.metadata(), description.queueId());
@@ -230,21 +295,20 @@ public final class QueueReader implements MessageSource {
       if (offset == null) {
         return;
       }
-      queue =
-          queues.addQueue(
-              topic,
-              new QueueAssignment(
-                  topic.metadata().topicId(),
-                  description.queueId(),
-                  0,
-                  new QueueProgress(offset, List.of()),
-                  false));
+      queue = addQueue(topic, description.queueId(), offset);
     }
     if (queue.isReadable()
         && queue.getNextOffset() < description.endOffset()
-        && endOffsetsByQueueId.put(description.queueId(), description.endOffset()) == null) {
+        && endOffsetsByQueue.put(queue, description.endOffset()) == null) {
       unreadQueues.add(queue);
     }
+  }
+
+  private OwnedQueue addQueue(SubscribedTopic topic, int queueId, long offset) {
+    return queues.addQueue(
+        topic,
+        new QueueAssignment(
+            topic.metadata().topicId(), queueId, 0, new QueueProgress(offset, List.of()), false));
   }
 
   private void sendFetches() {
@@ -254,7 +318,8 @@ public final class QueueReader implements MessageSource {
       OwnedQueue queue = unreadQueues.remove();
       fetchCount++;
       replicas.fetchEntries(
-          FetchRequest.withoutGroup(queue.getQueueId(), queue.getNextOffset(), MAX_FETCH_BYTES),
+          FetchRequest.withoutGroup(queue.getQueueId(), queue.getNextOffset(), MAX_FETCH_BYTES)
+              .withHashRange(queue.getHashRange()),
           buffer -> handleFetchResponse(queue, buffer));
     }
   }
@@ -262,13 +327,16 @@ public final class QueueReader implements MessageSource {
   /** After an empty response or a failure, the next description of the queue resumes it. */
   private void handleFetchResponse(OwnedQueue queue, ByteBuf buffer) {
     long previousOffset = queue.getNextOffset();
-    dispatcher.acceptEntries(buffer);
+    // The first child of a split has the same queue id, and fewer keys.
+    if (!queue.isRemoved()) {
+      dispatcher.acceptEntries(buffer);
+    }
     fetchCount--;
     if (previousOffset < queue.getNextOffset()
-        && queue.getNextOffset() < endOffsetsByQueueId.getOrDefault(queue.getQueueId(), 0L)) {
+        && queue.getNextOffset() < endOffsetsByQueue.getOrDefault(queue, 0L)) {
       unreadQueues.add(queue);
     } else {
-      endOffsetsByQueueId.remove(queue.getQueueId());
+      endOffsetsByQueue.remove(queue);
     }
     sendFetches();
   }

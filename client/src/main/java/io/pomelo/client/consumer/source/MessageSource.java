@@ -1,8 +1,10 @@
 package io.pomelo.client.consumer.source;
 
+import io.pomelo.client.consumer.dispatch.HandlerDispatcher;
 import io.pomelo.client.consumer.options.SubscribedTopic;
+import io.pomelo.client.consumer.queue.OwnedQueue;
 import io.pomelo.client.consumer.queue.OwnedQueues;
-import io.pomelo.client.consumer.queue.PrefetchBudget;
+import java.util.List;
 
 /** The part of a consumer that reads from one broker group. */
 public interface MessageSource {
@@ -16,12 +18,18 @@ public interface MessageSource {
 
   OwnedQueues getQueues();
 
-  PrefetchBudget getBudget();
+  HandlerDispatcher getDispatcher();
 
   /**
    * Starts, continues or ends reading {@code topic}, according to its queues in this broker group.
    */
   void updateTopic(SubscribedTopic topic);
+
+  /**
+   * Follows {@link #updateTopic} in all sources, whose queues before it were {@code
+   * previousQueues}.
+   */
+  default void continueQueues(SubscribedTopic topic, List<OwnedQueue> previousQueues) {}
 
   /** Starts to close; later polls complete it. */
   void beginClose();

@@ -12,8 +12,11 @@ import io.pomelo.client.consumer.queue.OwnedQueue;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.TopicNames;
+import io.pomelo.protocol.consumer.AssignmentId;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.ShardMove;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,14 +51,17 @@ public final class SourceSet implements ConsumerKeys {
   /** Concurrent, because any thread may count the queues. */
   private final Map<Integer, MessageSource> sourcesByGroupId = new ConcurrentSkipListMap<>();
 
+  /** The sources that have left their groups, and may still have running calls. */
+  private final List<MessageSource> formerSources = new ArrayList<>();
+
   /** The groups whose source has lost its last queue, and is leaving. */
   private final Set<Integer> leavingGroupIds = new HashSet<>();
 
   private final Map<String, TopicMetadata> layoutsByName = new HashMap<>();
   private @Nullable TopicMetadata retryLayout;
 
-  private final long startVersion;
   private long followedVersion;
+  private List<Long> followedMoveIds = List.of();
   private long requiredVersion;
   private boolean refreshing;
 
@@ -65,8 +72,6 @@ public final class SourceSet implements ConsumerKeys {
     this.topics = new ArrayList<>(topics);
 
     metadataCache = context.cluster().getMetadataCache();
-    startVersion =
-        topics.stream().mapToLong(topic -> topic.metadata().layoutVersion()).max().orElseThrow();
   }
 
   /** Creates the first sources. */
@@ -81,27 +86,30 @@ public final class SourceSet implements ConsumerKeys {
     return sourcesByGroupId.values();
   }
 
-  /** Returns the metadata version up to which queues existed when the consumer started. */
-  public long getStartVersion() {
-    return startVersion;
-  }
-
   /** Returns whether the sources reflect every metadata version that a broker has reported. */
   public boolean isCurrent() {
-    return followedVersion >= requiredVersion;
+    return followedVersion >= requiredVersion
+        && followedMoveIds.equals(metadataCache.getMetadata().getAppliedMoveIds());
   }
 
   /**
-   * Returns whether the sources reflect {@code version}. If not, loads it from {@code nodeId},
-   * which has it.
+   * Returns whether the sources reflect {@code version} and {@code decidedMoveIds}. If not, loads
+   * them from {@code nodeId}, which has them.
    */
-  public boolean requireVersion(long version, int nodeId) {
+  public boolean requireLayout(long version, List<Long> decidedMoveIds, int nodeId) {
     requiredVersion = Math.max(requiredVersion, version);
+    decidedMoveIds.forEach(metadataCache::applyMove);
     if (metadataCache.getMetadata().getVersion() < version && !refreshing) {
       refreshing = true;
       metadataCache.refreshFrom(nodeId, () -> refreshing = false);
     }
-    return followedVersion >= version;
+    return followedVersion >= version
+        && (decidedMoveIds.isEmpty() || isFollowed(metadataCache.getMetadata()));
+  }
+
+  private boolean isFollowed(ClusterMetadata metadata) {
+    return followedVersion >= metadata.getVersion()
+        && followedMoveIds.equals(metadata.getAppliedMoveIds());
   }
 
   /** The retry topic has copies of any topic's messages. */
@@ -131,17 +139,45 @@ public final class SourceSet implements ConsumerKeys {
       return null;
     }
     QueueRange range = topic.routeKey(fifo.getKey());
+    KeyFifo stopping =
+        context
+            .stoppingAssignments()
+            .findRunningFifo(topic.topicId(), HashRange.ALL, fifo.getKey());
     MessageSource source = sourcesByGroupId.get(range.groupId());
     if (source == null) {
-      return null;
+      return stopping;
     }
     int queueId = range.getQueueId(fifo.getKey());
     OwnedQueue queue = source.getQueues().findQueue(queueId);
     KeyFifo other =
         queue == null || queue.equals(fifo.getQueue()) ? null : queue.findFifo(fifo.getKey());
-    return other != null && other.getState() == KeyFifo.State.RUNNING
-        ? other
-        : source.getQueues().getStoppingAssignments().findRunningFifo(queueId, fifo.getKey());
+    return other != null && other.getState() == KeyFifo.State.RUNNING ? other : stopping;
+  }
+
+  /** Stops the assignment {@code id} or an earlier one of its queue, and returns whether it ran. */
+  public boolean stopAssignment(AssignmentId id) {
+    MessageSource source = sourcesByGroupId.get(id.groupId());
+    OwnedQueue queue = source == null ? null : source.getQueues().findQueue(id.queueId());
+    if (source == null
+        || queue == null
+        || queue.getAssignmentId().membershipId() != id.membershipId()
+        || queue.getEpoch() > id.epoch()) {
+      return false;
+    }
+    source.getDispatcher().dropQueues(List.of(queue));
+    return true;
+  }
+
+  public void pollSources() {
+    listSources().forEach(MessageSource::poll);
+    formerSources.forEach(source -> source.getDispatcher().poll());
+    formerSources.removeIf(source -> !source.getQueues().hasRunningCalls());
+    context.stoppingAssignments().removeExpiredAssignments();
+  }
+
+  public boolean isClosed() {
+    return listSources().stream().allMatch(MessageSource::isClosed)
+        && (formerSources.isEmpty() || context.handlerPool().isAbandoned());
   }
 
   public void beginClose() {
@@ -150,13 +186,10 @@ public final class SourceSet implements ConsumerKeys {
 
   /** Applies new layouts. A closing consumer must not call this. */
   public void followLayouts() {
-    leavingGroupIds.removeIf(
-        groupId ->
-            sourcesByGroupId.computeIfPresent(
-                    groupId, (key, source) -> source.isClosed() ? null : source)
-                == null);
+    leavingGroupIds.removeIf(this::removeClosedSource);
     ClusterMetadata metadata = metadataCache.getMetadata();
-    if (metadata.getVersion() > followedVersion && updateTopics(metadata)) {
+    if (!isFollowed(metadata) && updateTopics(metadata)) {
+      followedMoveIds = metadata.getAppliedMoveIds();
       followedVersion = metadata.getVersion();
     }
   }
@@ -173,13 +206,19 @@ public final class SourceSet implements ConsumerKeys {
     for (int index = 0; index < topics.size(); index++) {
       SubscribedTopic known = topics.get(index);
       TopicMetadata current = known.findCurrent(metadata);
-      // A restore returns to an earlier layout version.
-      if (current != null && current.layoutVersion() != known.metadata().layoutVersion()) {
-        if (!Collections.disjoint(leavingGroupIds, current.listGroupIds())) {
+      SubscribedTopic updated =
+          current == null
+              ? known
+              : new SubscribedTopic(
+                  current,
+                  known.selector(),
+                  known.isRetryTopic(),
+                  findTargetGroupIds(metadata, current));
+      if (!updated.hasSameLayout(known)) {
+        if (!Collections.disjoint(leavingGroupIds, updated.listGroupIds())) {
           return false;
         }
-        changesByIndex.put(
-            index, new SubscribedTopic(current, known.selector(), known.isRetryTopic()));
+        changesByIndex.put(index, updated);
       }
     }
     Optional<SubscribedTopic> retryTopic = findNewRetryTopic(metadata);
@@ -201,6 +240,16 @@ public final class SourceSet implements ConsumerKeys {
       dividePrefetchBudget();
     }
     return true;
+  }
+
+  private Set<Integer> findTargetGroupIds(ClusterMetadata metadata, TopicMetadata topic) {
+    return metadata.getShards().moves().stream()
+        .filter(move -> !context.options().isReader() && move.isPending())
+        .filter(
+            move ->
+                topic.queueRanges().stream().anyMatch(range -> range.shardId() == move.shardId()))
+        .map(ShardMove::targetGroupId)
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -249,6 +298,15 @@ public final class SourceSet implements ConsumerKeys {
     topics.add(retryTopic);
   }
 
+  private boolean removeClosedSource(int groupId) {
+    MessageSource source = Objects.requireNonNull(sourcesByGroupId.get(groupId));
+    if (source.isClosed()) {
+      sourcesByGroupId.remove(groupId);
+      formerSources.add(source);
+    }
+    return source.isClosed();
+  }
+
   private void leaveGroup(int groupId) {
     if (leavingGroupIds.add(groupId)) {
       Objects.requireNonNull(sourcesByGroupId.get(groupId)).beginClose();
@@ -261,11 +319,20 @@ public final class SourceSet implements ConsumerKeys {
       retryLayout = topic.metadata();
     }
 
-    for (int groupId : topic.metadata().listGroupIds()) {
+    for (int groupId : topic.listGroupIds()) {
       sourcesByGroupId.computeIfAbsent(
           groupId, key -> sourceFactory.createSource(context, this, groupId));
     }
+    List<OwnedQueue> previousQueues =
+        context.options().isReader()
+            ? listSources().stream()
+                .flatMap(
+                    source ->
+                        source.getQueues().listTopicQueues(topic.metadata().topicId()).stream())
+                .toList()
+            : List.of();
     listSources().forEach(source -> source.updateTopic(topic));
+    listSources().forEach(source -> source.continueQueues(topic, previousQueues));
   }
 
   private void dividePrefetchBudget() {
@@ -274,6 +341,6 @@ public final class SourceSet implements ConsumerKeys {
             1,
             context.options().prefetchBytes() / (sourcesByGroupId.size() - leavingGroupIds.size()));
     context.handlerPool().setReportThresholdBytes(byteCount / 4);
-    listSources().forEach(source -> source.getBudget().setLimitBytes(byteCount));
+    listSources().forEach(source -> source.getDispatcher().getBudget().setLimitBytes(byteCount));
   }
 }

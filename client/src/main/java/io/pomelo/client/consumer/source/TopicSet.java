@@ -51,17 +51,14 @@ public final class TopicSet {
     int groupId = queues.getGroupId();
     List<QueueRange> ranges = topic.metadata().listRanges(groupId);
     SubscribedTopic previous =
-        ranges.isEmpty() ? topicsById.remove(topicId) : topicsById.put(topicId, topic);
+        ranges.isEmpty() && !topic.targetGroupIds().contains(groupId)
+            ? topicsById.remove(topicId)
+            : topicsById.put(topicId, topic);
     onTopicsChanged();
-    List<QueueRange> previousRanges =
-        previous == null ? List.of() : previous.metadata().listRanges(groupId);
-
-    if (previousRanges.stream().anyMatch(range -> !topic.hasQueue(groupId, range.firstQueueId()))) {
-      dispatcher.dropQueues(
-          queues.listTopicQueues(topicId).stream()
-              .filter(queue -> !topic.hasQueue(groupId, queue.getQueueId()))
-              .toList());
-    }
+    dispatcher.dropQueues(
+        queues.listTopicQueues(topicId).stream()
+            .filter(queue -> !topic.hasQueue(groupId, queue.getQueueId()))
+            .toList());
     return ranges.stream()
         .anyMatch(
             range ->

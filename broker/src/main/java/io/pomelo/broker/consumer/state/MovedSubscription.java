@@ -1,0 +1,77 @@
+package io.pomelo.broker.consumer.state;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.consumer.state.SelfAssignment.QueueLock;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.inspection.SubscriptionHistory;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one subscription in the queues of a moving shard.
+ *
+ * @param memberIds the members that obey key leases, and can be assigned queues at once
+ */
+record MovedSubscription(
+    SubscriptionHistory history,
+    List<String> tags,
+    long conditionHash,
+    List<Long> memberIds,
+    List<MovedQueue> queues,
+    List<KeyLease> leases)
+    implements Encodable {
+  /** The state of one queue, under its id in the target. */
+  record MovedQueue(
+      int queueId,
+      QueueProgress progress,
+      boolean isUnstarted,
+      boolean isReset,
+      @Nullable ResetConfirmations confirmations,
+      @Nullable QueueLock lock)
+      implements Encodable {
+    static MovedQueue decode(ByteBuf source) {
+      return new MovedQueue(
+          Wire.readVarInt(source),
+          QueueProgress.decode(source),
+          source.readBoolean(),
+          source.readBoolean(),
+          source.readBoolean() ? ResetConfirmations.decode(source) : null,
+          source.readBoolean() ? new QueueLock(source.readLong(), source.readInt(), 0) : null);
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      Wire.writeVarInt(target, queueId);
+      progress.encode(target);
+      target.writeBoolean(isUnstarted).writeBoolean(isReset).writeBoolean(confirmations != null);
+      if (confirmations != null) {
+        confirmations.encode(target);
+      }
+      target.writeBoolean(lock != null);
+      if (lock != null) {
+        target.writeLong(lock.holderId()).writeInt(lock.sequence());
+      }
+    }
+  }
+
+  static MovedSubscription decode(ByteBuf source) {
+    return new MovedSubscription(
+        SubscriptionHistory.decode(source),
+        Wire.readList(source, Wire::readString),
+        source.readLong(),
+        Wire.readList(source, ByteBuf::readLong),
+        Wire.readList(source, MovedQueue::decode),
+        Wire.readList(source, KeyLease::decode));
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    history.encode(target);
+    Wire.writeList(target, tags, Wire::writeString);
+    Wire.writeList(target.writeLong(conditionHash), memberIds, ByteBuf::writeLong);
+    Wire.writeList(target, queues);
+    Wire.writeList(target, leases);
+  }
+}
