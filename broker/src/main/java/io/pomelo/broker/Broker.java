@@ -13,6 +13,8 @@ import io.pomelo.broker.core.GroupRequests;
 import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.growth.SubscriptionMover;
+import io.pomelo.broker.history.HistoryClient;
+import io.pomelo.broker.history.HistoryService;
 import io.pomelo.broker.inspection.InspectionService;
 import io.pomelo.broker.inspection.KeyUsageTracker;
 import io.pomelo.broker.memory.MemoryBudgets;
@@ -57,6 +59,9 @@ import java.util.List;
 
 /** One replica's broker: it assembles the components and passes the replica's events to them. */
 public final class Broker implements StateMachine, RequestHandler {
+  /** The copy of history pauses while apply or delivery is further behind. */
+  private static final long MAX_HISTORY_COPY_DELAY_MS = 100;
+
   private final ReplicatedLog log;
   private final Proposer proposer;
   private final Dispatcher dispatcher;
@@ -77,6 +82,7 @@ public final class Broker implements StateMachine, RequestHandler {
   private final LiveRecords liveRecords;
   private final DiskUsage diskUsage;
   private final CompactionService compaction;
+  private final HistoryService history;
   private final List<BrokerComponent> components;
   private final List<RepairableStore> stores;
 
@@ -131,7 +137,13 @@ public final class Broker implements StateMachine, RequestHandler {
             dispatcher,
             peers);
     budgets = new MemoryBudgets(context, checkpoint);
-    queues = new QueueTable(context, checkpoint, environment.initialMetadata(), relocations);
+    queues =
+        new QueueTable(
+            context,
+            checkpoint,
+            environment.initialMetadata(),
+            relocations,
+            new HistoryClient(context, this::getMetadata));
     timers = new TimerService(context, checkpoint, queues, timerBodies, this::findRollback);
     AgeCorrection ageCorrection = new AgeCorrection(context, checkpoint);
     transactions = new TransactionService(context, checkpoint, queues, timers, ageCorrection);
@@ -144,13 +156,21 @@ public final class Broker implements StateMachine, RequestHandler {
     liveRecords = new LiveRecords(dispatcher, transactions, timers, queues, compacted);
     diskUsage = new DiskUsage(context, queues, timers, liveRecords);
     compaction = new CompactionService(context, checkpoint, compacted, liveRecords, diskUsage);
+    history =
+        new HistoryService(
+            context,
+            queues,
+            () -> diskUsage.isShortOfSpace() || backlog.getDelayMs() > MAX_HISTORY_COPY_DELAY_MS,
+            () ->
+                Math.min(timers.getLowestPendingPosition(), transactions.getLowestHeldPosition()));
     BacklogQuotas quotas = new BacklogQuotas(context, checkpoint);
     KeyUsageTracker keyUsage = new KeyUsageTracker(context, checkpoint, queues);
     stores =
         List.of(
             queues.getIndexStore().getRepairableStore(),
             timers.getRepairableStore(),
-            compacted.getRepairableStore());
+            compacted.getRepairableStore(),
+            queues.getIndexStore().getImportedStore());
     components =
         List.of(
             // First, so that its command precedes all others of a term.
@@ -181,6 +201,7 @@ public final class Broker implements StateMachine, RequestHandler {
             new InspectionService(context, queues, timers, transactions, consumers),
             subscriptionMover,
             migration,
+            history,
             new RetentionService(
                 context,
                 queues,
@@ -240,6 +261,10 @@ public final class Broker implements StateMachine, RequestHandler {
 
   public MemoryBudgets getBudgets() {
     return budgets;
+  }
+
+  public HistoryService getHistory() {
+    return history;
   }
 
   public QueueTable getQueues() {

@@ -63,6 +63,12 @@ public final class CommandType {
   /** The body is the i64 lowest first id and the i64 restore generation; see {@link RecordIds}. */
   public static final int BEGIN_ID_EPOCH = 144;
 
+  /** The body is an i32 queue id, the HistorySource of its remote prefix, and a MessagePage. */
+  public static final int IMPORT_HISTORY = 115;
+
+  /** The body is a list of a HistoryId, the first offset to keep, and its visible position. */
+  public static final int RELEASE_HISTORY = 116;
+
   /** The body is a ReportBudgetRequest. */
   public static final int SET_MEMORY_BUDGET = 160;
 

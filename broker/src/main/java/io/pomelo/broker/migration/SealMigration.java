@@ -188,7 +188,7 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
         context.memory().getBudgetBytes(),
         context.log().getFormatVersion(),
         List.of(),
-        0);
+        queues.getMoves().getGivenUpQueues().getCount());
   }
 
   @Override

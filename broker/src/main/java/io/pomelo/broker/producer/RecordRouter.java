@@ -207,13 +207,16 @@ final class RecordRouter {
     if (markedQueueId != queueId) {
       return PERMISSION_DENIED;
     }
+    if (queues.hasKeyMoved(queueId, MessageRecord.getKeyHash(records, index))) {
+      return QUEUE_SEALED;
+    }
     String quotaMessage =
         quotas.hasViolations() ? quotas.findRefusalMessage(topic.topicId()) : null;
     if (quotaMessage != null
         && (wouldBePending(records, index) || quotas.refusesAllSends(topic.topicId()))) {
       return new Refusal(ErrorCode.BACKLOG_QUOTA_EXCEEDED, quotaMessage);
     }
-    if (session.isKeyRejected(OrderKey.ofRecord(records, index))) {
+    if (session.isKeyRejected(OrderKey.ofRecord(queues, records, index))) {
       return PREDECESSOR_REJECTED;
     }
     if (MessageRecord.hasFlag(records, index, MessageRecord.FLAG_TRANSACTIONAL)
@@ -273,11 +276,10 @@ final class RecordRouter {
     }
   }
 
-  private static void rejectKeys(
-      ProducerSessionState session, ByteBuf records, int start, int end) {
+  private void rejectKeys(ProducerSessionState session, ByteBuf records, int start, int end) {
     for (int index = start; index < end; index += MessageRecord.getSize(records, index)) {
       if (MessageRecord.getKeyHash(records, index) != KeyHash.NO_KEY) {
-        session.rejectKey(OrderKey.ofRecord(records, index));
+        session.rejectKey(OrderKey.ofRecord(queues, records, index));
       }
     }
   }

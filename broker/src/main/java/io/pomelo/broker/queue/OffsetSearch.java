@@ -1,44 +1,52 @@
 package io.pomelo.broker.queue;
 
 import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.index.PrefixScale;
 import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.index.ReadMode;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
-/** Finds the first offset of a queue whose visible position is at least some value. */
-public final class OffsetSearch implements QueueIndexStore.ReadCallback {
+/** A binary search for the first offset of a queue whose entry meets a condition. */
+public final class OffsetSearch {
   private static final int BATCH_ENTRIES = 128;
+
+  /** Is false for the entries below some offset, and true for the others. */
+  @FunctionalInterface
+  interface Condition {
+    boolean testEntry(IndexEntries entries, int index);
+  }
 
   private final QueueIndexStore indexStore;
   private final int queueId;
-  private final long visiblePosition;
+  private final Condition condition;
   private final LongConsumer resultHandler;
   private final Consumer<IOException> failureHandler;
+  private final IndexEntries entries = new IndexEntries(BATCH_ENTRIES);
 
   // The result is between these two, inclusive.
   private long lowOffset;
   private long highOffset;
   private long readOffset;
 
-  private OffsetSearch(
+  OffsetSearch(
       QueueIndexStore indexStore,
       int queueId,
-      long visiblePosition,
+      Condition condition,
       LongConsumer resultHandler,
       Consumer<IOException> failureHandler) {
     this.indexStore = indexStore;
     this.queueId = queueId;
-    this.visiblePosition = visiblePosition;
+    this.condition = condition;
     this.resultHandler = resultHandler;
     this.failureHandler = failureHandler;
-    lowOffset = indexStore.getStartOffset(queueId);
-    highOffset = indexStore.getEndOffset(queueId);
   }
 
   /**
-   * Calls one of the handlers, possibly before it returns. The result is the queue's present end
-   * offset if no entry qualifies. The queue must exist.
+   * Finds the first offset whose visible position is at least {@code visiblePosition}, and calls
+   * one of the handlers, possibly before it returns. The result is the queue's present end offset
+   * if no entry qualifies. The queue must exist.
    */
   public static void findOffset(
       QueueTable queues,
@@ -46,14 +54,35 @@ public final class OffsetSearch implements QueueIndexStore.ReadCallback {
       long visiblePosition,
       LongConsumer resultHandler,
       Consumer<IOException> failureHandler) {
-    OffsetSearch search =
-        new OffsetSearch(
-            queues.getIndexStore(), queueId, visiblePosition, resultHandler, failureHandler);
     if (endsBefore(queues, queueId, visiblePosition)) {
-      resultHandler.accept(search.highOffset);
+      resultHandler.accept(queues.getIndexStore().getEndOffset(queueId));
     } else {
-      // A recent position is found in the newest entries, which are in memory.
-      search.readBatch(search.highOffset - BATCH_ENTRIES);
+      findOffset(queues.getIndexStore(), queueId, visiblePosition, resultHandler, failureHandler);
+    }
+  }
+
+  /** As the other overload, for any id that the store knows. */
+  static void findOffset(
+      QueueIndexStore indexStore,
+      int queueId,
+      long visiblePosition,
+      LongConsumer resultHandler,
+      Consumer<IOException> failureHandler) {
+    PrefixScale prefix = indexStore.getLayout(queueId).prefix();
+    long startOffset =
+        Math.max(
+            indexStore.getStartOffset(queueId),
+            prefix == null ? 0 : prefix.toOffset(visiblePosition));
+    if (prefix != null && startOffset < prefix.endOffset()) {
+      resultHandler.accept(startOffset);
+    } else {
+      new OffsetSearch(
+              indexStore,
+              queueId,
+              (entries, index) -> entries.getVisiblePosition(index) >= visiblePosition,
+              resultHandler,
+              failureHandler)
+          .searchRange(startOffset, indexStore.getEndOffset(queueId));
     }
   }
 
@@ -62,10 +91,17 @@ public final class OffsetSearch implements QueueIndexStore.ReadCallback {
     return queues.getLastVisiblePosition(queueId) < visiblePosition;
   }
 
-  @Override
-  public void onEntries(IndexEntries entries) {
+  /** Searches offsets that this group stores. The result is at most {@code endOffset}. */
+  void searchRange(long startOffset, long endOffset) {
+    lowOffset = startOffset;
+    highOffset = endOffset;
+    // A recent position is found in the newest entries, which are in memory.
+    readBatch(highOffset - BATCH_ENTRIES);
+  }
+
+  private void narrowRange() {
     int count = 0;
-    while (count < entries.getCount() && entries.getVisiblePosition(count) < visiblePosition) {
+    while (count < entries.getCount() && !condition.testEntry(entries, count)) {
       count++;
     }
     // The entries start above readOffset if retention has discarded the others.
@@ -80,11 +116,6 @@ public final class OffsetSearch implements QueueIndexStore.ReadCallback {
     readBatch((lowOffset + highOffset - BATCH_ENTRIES) / 2);
   }
 
-  @Override
-  public void onFailure(IOException failure) {
-    failureHandler.accept(failure);
-  }
-
   private void readBatch(long offset) {
     if (lowOffset >= highOffset) {
       resultHandler.accept(highOffset);
@@ -92,6 +123,12 @@ public final class OffsetSearch implements QueueIndexStore.ReadCallback {
     }
     readOffset = Math.max(lowOffset, offset);
     indexStore.readEntries(
-        queueId, readOffset, (int) Math.min(BATCH_ENTRIES, highOffset - readOffset), this);
+        queueId,
+        readOffset,
+        (int) Math.min(BATCH_ENTRIES, highOffset - readOffset),
+        ReadMode.LOCAL,
+        entries,
+        this::narrowRange,
+        failureHandler);
   }
 }

@@ -3,7 +3,9 @@ package io.pomelo.broker.queue;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.record.MessageRecord;
 
-/** Identifies the scope of ordering, a topic and a key, by one number. */
+/**
+ * Identifies the scope of ordering, a topic and a key, by one number. A split does not change it.
+ */
 public final class OrderKey {
   private OrderKey() {}
 
@@ -11,12 +13,19 @@ public final class OrderKey {
    * Combines a queue id and a 64-bit key hash into a non-negative number. Two keys that collide
    * wait for each other, which costs time but breaks no order.
    */
-  public static long of(int queueId, long keyHash) {
+  private static long of(int queueId, long keyHash) {
     return (keyHash + queueId * 0x9e3779b97f4a7c15L) & Long.MAX_VALUE;
   }
 
-  /** Returns the order key of the record at {@code index}. */
-  public static long ofRecord(ByteBuf buffer, int index) {
-    return of(MessageRecord.getQueueId(buffer, index), MessageRecord.getKeyHash(buffer, index));
+  /** Returns the order key of the record at {@code index} of the command that is being applied. */
+  public static long ofRecord(QueueTable queues, ByteBuf buffer, int index) {
+    return of(
+        queues.getRootQueueId(MessageRecord.getQueueId(buffer, index)),
+        MessageRecord.getKeyHash(buffer, index));
+  }
+
+  /** Returns the order key of an accepted record, which is constant while the record is held. */
+  public static long ofStoredRecord(QueueTable queues, int queueId, long position, long keyHash) {
+    return of(queues.getRootQueueId(queueId, position), keyHash);
   }
 }

@@ -29,7 +29,9 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
+import io.pomelo.storage.index.IndexEditor;
 import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.index.QueueLayout;
 import io.pomelo.storage.queue.QueueStoreContext;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,6 +39,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +50,13 @@ import org.jspecify.annotations.Nullable;
  * log position of the command that published it.
  */
 public final class QueueTable implements BrokerComponent {
+  /** Stands for the queue of a record whose topic is deleted, or whose key has moved away. */
+  public static final int NO_QUEUE = -1;
+
   private static final String SECTION = "queues";
+
+  /** The accounted heap of a member of a lineage, a layout, a part of one, or a given-up queue. */
+  private static final int LAYOUT_ELEMENT_BYTES = 160;
 
   // Discarding searches a queue's tail, which misses the processor's cache about ten times. Near
   // the disk budget, all queues expire several times a second, so one pass is spread over 5 s.
@@ -66,6 +75,13 @@ public final class QueueTable implements BrokerComponent {
   private final GroupExclusion exclusion;
   private final MetadataConfirmation confirmation;
   private final OffsetEpochTable offsetEpochs;
+  private final QueueLineages lineages;
+  private final QueueMoves moves;
+  private final RemoteHistory remoteHistory;
+  private final TimeSearch timeSearch;
+  private final PrefixCutoffs prefixCutoffs;
+  private final MessageCounter counter;
+  private final List<IntConsumer> narrowingListeners = new ArrayList<>();
   private final List<QueueListener> listeners = new ArrayList<>();
   private final List<Consumer<TopicMetadata>> deletionListeners = new ArrayList<>();
   private final List<Runnable> updateListeners = new ArrayList<>();
@@ -84,6 +100,7 @@ public final class QueueTable implements BrokerComponent {
   private long[] publishedBytes = new long[0];
   private int rowLimit;
   private long totalPublishedBytes;
+  private long accountedLayoutBytes;
   private long nextDiscardMs = Long.MIN_VALUE;
   private long capturedMetadataVersion;
   private long lowestRecordPosition = Long.MAX_VALUE;
@@ -92,10 +109,12 @@ public final class QueueTable implements BrokerComponent {
       BrokerContext context,
       Checkpoint checkpoint,
       ClusterMetadata initialMetadata,
-      RelocatedRecords relocations)
+      RelocatedRecords relocations,
+      RemoteHistory remoteHistory)
       throws IOException {
     this.relocations = relocations;
     this.context = context;
+    this.remoteHistory = remoteHistory;
     dispatcher = context.dispatcher();
     indexStore =
         QueueIndexStore.open(
@@ -103,6 +122,14 @@ public final class QueueTable implements BrokerComponent {
             context.options().getIndexMemoryBytes(),
             checkpoint,
             context.log()::getFormatVersion);
+    indexStore.setPartSources(context.recordReader(), remoteHistory);
+    lineages = new QueueLineages(checkpoint);
+    moves = new QueueMoves(context, checkpoint, this, indexStore);
+    timeSearch =
+        new TimeSearch(
+            indexStore, new LogTimeSearch(timeline, context.recordReader()), remoteHistory);
+    prefixCutoffs = new PrefixCutoffs(indexStore, timeSearch);
+    counter = new MessageCounter(this, indexStore);
     offsetEpochs = new OffsetEpochTable(checkpoint);
     context.recordIds().addRestoreListener(this::beginOffsetEpoch);
     seals = new QueueSeals(indexStore);
@@ -110,12 +137,16 @@ public final class QueueTable implements BrokerComponent {
     confirmation = new MetadataConfirmation(context, checkpoint, this::getMetadata);
     context
         .memory()
-        .registerRecount(MemoryUse.QUEUES, () -> streamQueueIds().count() * MemoryUse.QUEUE_BYTES);
+        .registerRecount(
+            MemoryUse.QUEUES,
+            () -> (streamQueueIds().count() + moves.getHiddenCount()) * MemoryUse.QUEUE_BYTES);
     context
         .memory()
         .registerRecount(
             MemoryUse.METADATA,
-            () -> metadata.streamTopics().mapToLong(QueueTable::computeMetadataBytes).sum());
+            () ->
+                metadata.streamTopics().mapToLong(QueueTable::computeMetadataBytes).sum()
+                    + computeLayoutBytes());
     ByteBuf section = checkpoint.getSection(SECTION);
     if (section == null) {
       installMetadata(initialMetadata, 0);
@@ -150,9 +181,12 @@ public final class QueueTable implements BrokerComponent {
       return true;
     }
     MetadataUpdate update = MetadataUpdate.decode(command.body());
+    ClusterMetadata next = metadata.applyUpdate(update);
+    if (moves.announceOwnerChanges(next)) {
+      next = metadata.applyUpdate(update);
+    }
     installMetadata(
-        metadata.applyUpdate(update),
-        context.log().getFormatVersion() < FormatVersion.V2 ? 0 : command.position());
+        next, context.log().getFormatVersion() < FormatVersion.V2 ? 0 : command.position());
     updateListeners.forEach(Runnable::run);
     if (update.version() == metadata.getVersion()) {
       exclusion.applyExclusion(false);
@@ -197,6 +231,14 @@ public final class QueueTable implements BrokerComponent {
     rangeRemovalListeners.add(listener);
   }
 
+  /**
+   * Adds a listener for each queue that a split narrows or a move removes, while its topic
+   * survives.
+   */
+  public void addNarrowingListener(IntConsumer listener) {
+    narrowingListeners.add(listener);
+  }
+
   /** Adds a listener for topic deletions only, which costs nothing per message. */
   public void addDeletionListener(Consumer<TopicMetadata> listener) {
     deletionListeners.add(listener);
@@ -208,6 +250,7 @@ public final class QueueTable implements BrokerComponent {
         && metadata.isOfUnknownGeneration(layoutVersion);
   }
 
+  /** Returns the published metadata, with the moves that this group has decided since. */
   public ClusterMetadata getMetadata() {
     return metadata;
   }
@@ -245,6 +288,26 @@ public final class QueueTable implements BrokerComponent {
 
   public RelocatedRecords getRelocations() {
     return relocations;
+  }
+
+  public QueueMoves getMoves() {
+    return moves;
+  }
+
+  public RemoteHistory getRemoteHistory() {
+    return remoteHistory;
+  }
+
+  public TimeSearch getTimeSearch() {
+    return timeSearch;
+  }
+
+  public PrefixCutoffs getPrefixCutoffs() {
+    return prefixCutoffs;
+  }
+
+  public MessageCounter getCounter() {
+    return counter;
   }
 
   public QueueSeals getSeals() {
@@ -305,13 +368,82 @@ public final class QueueTable implements BrokerComponent {
   }
 
   /**
-   * Returns the topic of the record at {@code position}, or null if its queue was deleted, even if
-   * a later queue has that id.
+   * Returns the topic of the record at {@code position} that names {@code queueId}. It is null once
+   * neither that queue nor a descendant is in this group, even if a later queue has the id. A
+   * hidden queue counts.
    */
   public @Nullable TopicMetadata findTopic(int queueId, long position) {
-    return relocations.getQueuePosition(position) < getElement(openedPositions, queueId, 0)
-        ? null
-        : findTopic(queueId);
+    long queuePosition = relocations.getQueuePosition(position);
+    QueueLineages.Member member = lineages.findMember(queueId, queuePosition);
+    if (member != null) {
+      return findTopic(member.findOpenQueue());
+    }
+    TopicMetadata topic = findTopic(queueId);
+    if (topic == null) {
+      return moves.findHiddenTopic(queueId, queuePosition);
+    }
+    return queuePosition < openedPositions[QueueIds.getRow(queueId)] ? null : topic;
+  }
+
+  /**
+   * Returns the queue, which may be hidden, that owns the record at {@code position} now, or {@link
+   * #NO_QUEUE}. {@code keyHash} must be whole if {@link #isSplit}.
+   */
+  public int resolveQueue(int namedQueueId, long position, long keyHash) {
+    QueueLineages.Member member =
+        lineages.findMember(namedQueueId, relocations.getQueuePosition(position));
+    if (member != null) {
+      return member.resolveQueue(keyHash);
+    }
+    // A record of the current command cannot precede its queue, which saves a cache miss.
+    return (position >= dispatcher.getCommandPosition() && findTopic(namedQueueId) != null)
+            || findTopic(namedQueueId, position) != null
+        ? namedQueueId
+        : NO_QUEUE;
+  }
+
+  /** Returns whether the owner of the record at {@code position} depends on its key. */
+  public boolean isSplit(int namedQueueId, long position) {
+    return lineages.findMember(namedQueueId, relocations.getQueuePosition(position)) != null;
+  }
+
+  /** Returns whether any queue of this group is the result of a split here. */
+  public boolean hasSplitQueues() {
+    return !lineages.isEmpty();
+  }
+
+  /** Returns whether an existing queue has given a key to a child that has left this group. */
+  public boolean hasKeyMoved(int queueId, long keyHash) {
+    QueueLineages.Member member = lineages.findMember(queueId, dispatcher.getCommandPosition());
+    return member != null && member.resolveQueue(keyHash) == NO_QUEUE;
+  }
+
+  /**
+   * Forgets, during apply, the splits whose queues were all removed below {@code position}. No held
+   * message may lie below it.
+   */
+  public void removeClosedLineages(long position) {
+    lineages.removeClosedLineages(position);
+    accountLayouts();
+  }
+
+  /** Returns the first queue of the lineage of a record that is being applied. */
+  int getRootQueueId(int queueId) {
+    QueueLineages.Member member = lineages.findLastMember(queueId);
+    // A refused record may name a queue that has left, with a key that has stayed.
+    return member != null && findTopic(queueId) == null
+        ? member.getRootQueueId()
+        : getRootQueueId(queueId, dispatcher.getCommandPosition());
+  }
+
+  int getRootQueueId(int queueId, long position) {
+    QueueLineages.Member member =
+        lineages.findMember(queueId, relocations.getQueuePosition(position));
+    return member == null ? queueId : member.getRootQueueId();
+  }
+
+  long getOpenedPosition(int queueId) {
+    return getElement(openedPositions, queueId, 0);
   }
 
   public @Nullable TopicMetadata findTopicById(int topicId) {
@@ -343,14 +475,21 @@ public final class QueueTable implements BrokerComponent {
     return sum;
   }
 
-  /** Appends a message to its queue during apply. A message of a deleted topic is dropped. */
+  /**
+   * Appends a message, during apply, to the queue that {@link #resolveQueue} returns. If there is
+   * none, the message is dropped.
+   */
   public void publishMessage(
-      int queueId, long position, int size, int checksum, int tagHash, long keyHash) {
-    long visiblePosition = dispatcher.getCommandPosition();
-    // A record of the current command cannot precede its queue, which saves a cache miss.
-    if ((position < visiblePosition ? findTopic(queueId, position) : findTopic(queueId)) == null) {
+      int namedQueueId, long position, int size, int checksum, int tagHash, long keyHash) {
+    int queueId = resolveQueue(namedQueueId, position, keyHash);
+    if (queueId == NO_QUEUE) {
       return;
     }
+    if (moves.isHidden(queueId)) {
+      moves.appendHiddenMessage(queueId, position, size, checksum, tagHash, keyHash);
+      return;
+    }
+    long visiblePosition = dispatcher.getCommandPosition();
     long offset =
         indexStore.append(queueId, position, size, checksum, tagHash, keyHash, visiblePosition);
     int row = QueueIds.getRow(queueId);
@@ -397,7 +536,8 @@ public final class QueueTable implements BrokerComponent {
         indexStore.discardBefore(getQueueId(row), positions[row]);
       }
     }
-    trimTimeline();
+    prefixCutoffs.removeObsoleteCutoffs();
+    onHistoryChanged();
   }
 
   public VisibilityTimeline getTimeline() {
@@ -406,7 +546,7 @@ public final class QueueTable implements BrokerComponent {
 
   /** Returns a lower bound of the unexpired messages' record positions, or Long.MAX_VALUE. */
   public long getLowestRecordPosition() {
-    return lowestRecordPosition;
+    return Math.min(lowestRecordPosition, moves.getLowestHiddenPosition());
   }
 
   /**
@@ -414,7 +554,14 @@ public final class QueueTable implements BrokerComponent {
    * endPosition}.
    */
   public ReferenceScan scanReferences(long endPosition) {
-    return new IndexScan(this, endPosition);
+    long visibleEndPosition = timeline.findPositionByRecord(endPosition);
+    return indexStore
+        .getStoredRows()
+        .scanReferences(
+            visibleEndPosition,
+            row ->
+                hasRetainedMessages(getQueueId(row))
+                    && getExpiredPosition(getQueueId(row)) < visibleEndPosition);
   }
 
   @Override
@@ -425,6 +572,7 @@ public final class QueueTable implements BrokerComponent {
       indexStore.limitDiscards(
           Math.clamp(
               rowLimit / DISCARD_STEPS_PER_PASS, MIN_DISCARDS_PER_STEP, MAX_DISCARDS_PER_STEP));
+      prefixCutoffs.poll();
     }
     indexStore.poll();
   }
@@ -434,6 +582,8 @@ public final class QueueTable implements BrokerComponent {
     capturedMetadataVersion = metadata.getVersion();
     indexStore.captureCheckpoint(builder);
     offsetEpochs.captureCheckpoint(builder);
+    lineages.captureCheckpoint(builder);
+    moves.captureCheckpoint(builder);
     builder.addSnapshotSection(SECTION, takeSnapshot());
   }
 
@@ -507,15 +657,117 @@ public final class QueueTable implements BrokerComponent {
       }
       offsetEpochs.evictDeletedNames(next);
     }
-    List<TopicMetadata> changedTopics = next.listTopicsChangedAfter(previous.getVersion());
+    List<TopicMetadata> changedTopics = next.listTopicsChangedSince(previous);
     // The same update may give a removed queue's row to another topic.
+    moves.discardObsoleteQueues();
     changedTopics.forEach(this::deleteRemovedRanges);
+    if (context.log().getFormatVersion() >= FormatVersion.V4) {
+      List<Runnable> openings = new ArrayList<>();
+      changedTopics.forEach(topic -> splitAndHandOver(topic, openings));
+      openings.forEach(Runnable::run);
+    }
     changedTopics.forEach(topic -> installTopic(topic, openedPosition));
     if (context.log().getFormatVersion() >= FormatVersion.V3) {
       seals.cancelOrphanedInheritances(previous.getTopology(), next.getTopology());
     }
+    moves.openHiddenQueues();
     releaseUnusedRows();
+    onHistoryChanged();
+  }
+
+  /** Applies the decision of a pending move, which the controller publishes later. */
+  void applyMove(long moveId) {
+    installMetadata(metadata.applyMove(moveId), dispatcher.getCommandPosition());
+    updateListeners.forEach(Runnable::run);
+  }
+
+  /** Adds the opening of each child to {@code openings}, since its row may still be taken. */
+  private void splitAndHandOver(TopicMetadata topic, List<Runnable> openings) {
+    TopicMetadata previous = topicsById.get(topic.topicId());
+    if (previous == null || previous.queueRanges().equals(topic.queueRanges())) {
+      return;
+    }
+    LayoutDifference difference =
+        LayoutDifference.compute(previous, topic, context.groupId(), moves::isHidden);
+    long position = dispatcher.getCommandPosition();
+    for (QueueSplit split : difference.splits()) {
+      int parentId = split.parent().queueId();
+      QueueLayout inherited =
+          indexStore.getEditor().splitQueue(parentId, getState(split.parent()), split.keptRange());
+      lineages.addSplit(split, getOpenedPosition(parentId), position);
+      narrowingListeners.forEach(listener -> listener.accept(parentId));
+      for (QueueMetadata child : split.children()) {
+        openings.add(
+            () -> {
+              seals.releaseRow(QueueIds.getRow(child.queueId()));
+              indexStore.getEditor().openChild(child.queueId(), inherited, child.hashRange());
+              openRow(child.queueId(), topic, position);
+              adoptLayout(child.queueId());
+            });
+      }
+    }
+    for (QueueMetadata queue : difference.departures()) {
+      int queueId = queue.queueId();
+      QueueLineages.Member member = lineages.findMember(queueId, position);
+      moves.retainHistory(
+          topic,
+          queue,
+          getState(queue),
+          member == null ? List.of(queueId) : member.listAncestorIds(),
+          member == null ? getOpenedPosition(queueId) : member.getRootOpenedPosition());
+      // A producer that names the queue is then sent to its new owner.
+      seals.sealRow(queueId);
+      deleteQueue(queueId);
+      narrowingListeners.forEach(listener -> listener.accept(queueId));
+    }
+  }
+
+  private IndexEditor.QueueState getState(QueueMetadata queue) {
+    return new IndexEditor.QueueState(
+        queue.hashRange(),
+        getExpiredPosition(queue.queueId()),
+        Math.max(0, getLastVisiblePosition(queue.queueId())));
+  }
+
+  /** Makes a queue visible whose index is open. */
+  void openRow(int queueId, TopicMetadata topic, long openedPosition) {
+    int row = QueueIds.getRow(queueId);
+    if (row >= topics.length) {
+      resizeRows(2 * Integer.highestOneBit(row | 1));
+    }
+    context.memory().addBytes(MemoryUse.QUEUES, MemoryUse.QUEUE_BYTES);
+    // A new queue must not retain the log below its creation.
+    expiredPositions[row] = dispatcher.getCommandPosition();
+    openedPositions[row] = openedPosition;
+    topics[row] = topic;
+    rowLimit = Math.max(rowLimit, row + 1);
+  }
+
+  /** Gives a queue that {@link #openRow} has just opened the messages of its parts. */
+  void adoptLayout(int queueId) {
+    QueueLayout layout = indexStore.getLayout(queueId);
+    if (!layout.parts().isEmpty()) {
+      expiredPositions[QueueIds.getRow(queueId)] = layout.expiredPosition();
+      visibleEndPositions[QueueIds.getRow(queueId)] = layout.getVisibleEndPosition();
+    }
+  }
+
+  /** Follows each change of the layouts or the given-up queues. */
+  void onHistoryChanged() {
+    accountLayouts();
     trimTimeline();
+  }
+
+  void accountLayouts() {
+    context.memory().addBytes(MemoryUse.METADATA, computeLayoutBytes() - accountedLayoutBytes);
+    accountedLayoutBytes = computeLayoutBytes();
+  }
+
+  private long computeLayoutBytes() {
+    return LAYOUT_ELEMENT_BYTES
+        * (indexStore.countLayoutElements()
+            + lineages.getMemberCount()
+            + moves.getGivenUpQueues().getCount());
   }
 
   private void deleteRemovedRanges(TopicMetadata topic) {
@@ -524,7 +776,9 @@ public final class QueueTable implements BrokerComponent {
     boolean hasKeptRange = false;
     for (QueueRange old :
         previous == null ? List.<QueueRange>of() : previous.listRanges(context.groupId())) {
-      if (ranges.stream().anyMatch(range -> isSameRange(range, old))) {
+      if (!old.isSealed() && context.log().getFormatVersion() >= FormatVersion.V4) {
+        hasKeptRange |= !ranges.isEmpty();
+      } else if (ranges.stream().anyMatch(range -> isSameRange(range, old))) {
         hasKeptRange = true;
       } else {
         rangeRemovalListeners.forEach(Runnable::run);
@@ -566,7 +820,10 @@ public final class QueueTable implements BrokerComponent {
         .memory()
         .addBytes(MemoryUse.METADATA, computeMetadataBytes(topic) - computeMetadataBytes(previous));
     installQueues(topic, openedPosition);
-    if (previous != null && previous.layoutVersion() != topic.layoutVersion()) {
+    // A decided move changes the ranges before the version.
+    if (previous != null
+        && (previous.layoutVersion() != topic.layoutVersion()
+            || !previous.queueRanges().equals(topic.queueRanges()))) {
       listeners.forEach(listener -> listener.onLayoutChanged(topic));
     }
   }
@@ -574,25 +831,19 @@ public final class QueueTable implements BrokerComponent {
   private void installQueues(TopicMetadata topic, long openedPosition) {
     for (QueueMetadata queue : topic.listQueues(context.groupId())) {
       int queueId = queue.queueId();
-      int row = QueueIds.getRow(queueId);
-      if (row >= topics.length) {
-        resizeRows(2 * Integer.highestOneBit(row | 1));
-      }
-      if (!indexStore.ownsRow(queueId) || (topics[row] == null && openedPosition > 0)) {
-        seals.releaseRow(row);
-        indexStore.openQueue(queueId);
-      }
-      if (topics[row] == null) {
-        context.memory().addBytes(MemoryUse.QUEUES, MemoryUse.QUEUE_BYTES);
-        // A new queue must not retain the log below its creation.
-        expiredPositions[row] = dispatcher.getCommandPosition();
-        openedPositions[row] = openedPosition;
+      if (findTopic(queueId) == null && !moves.tryResumeQueue(topic, queue)) {
+        if (!indexStore.ownsRow(queueId) || openedPosition > 0) {
+          seals.releaseRow(QueueIds.getRow(queueId));
+          indexStore.openQueue(queueId);
+        }
+        if (findTopic(queueId) == null) {
+          openRow(queueId, topic, openedPosition);
+        }
       }
       if (queue.isSealed() && !seals.isSealed(queueId)) {
         seals.setHandoverOffset(queueId, indexStore.getEndOffset(queueId));
       }
-      topics[row] = topic;
-      rowLimit = Math.max(rowLimit, row + 1);
+      topics[QueueIds.getRow(queueId)] = topic;
     }
   }
 
@@ -602,6 +853,7 @@ public final class QueueTable implements BrokerComponent {
     topic.listQueues(context.groupId()).forEach(queue -> deleteQueue(queue.queueId()));
     endOffsetEpoch(topic);
     seals.removeTopic(topic.topicId());
+    moves.getGivenUpQueues().removeTopic(topic.topicId());
     listeners.forEach(listener -> listener.onTopicDeleted(topic));
     deletionListeners.forEach(listener -> listener.accept(topic));
   }
@@ -617,6 +869,7 @@ public final class QueueTable implements BrokerComponent {
         offsetEpochs.recordEndOffset(indexStore.getEndOffset(queueId));
       }
       indexStore.deleteQueue(queueId);
+      lineages.closeQueue(queueId, dispatcher.getCommandPosition());
       seals.removeQueue(queueId);
     }
   }
@@ -654,7 +907,7 @@ public final class QueueTable implements BrokerComponent {
   }
 
   private void trimTimeline() {
-    long lowestVisiblePosition = Long.MAX_VALUE;
+    long lowestVisiblePosition = moves.getGivenUpQueues().findLowestVisiblePosition();
     for (int row = 0; row < rowLimit; row++) {
       if (visibleEndPositions[row] > expiredPositions[row]) {
         lowestVisiblePosition = Math.min(lowestVisiblePosition, expiredPositions[row]);

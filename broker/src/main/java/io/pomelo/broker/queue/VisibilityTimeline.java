@@ -83,6 +83,39 @@ public final class VisibilityTimeline implements Encodable {
     }
   }
 
+  /**
+   * Adds the prefix of a moved queue, whose visible positions begin at {@code firstPosition}. That
+   * is less than one span below the activating command.
+   */
+  void addPrefix(long firstPosition, long commandPosition, long recordPosition, long timestampMs) {
+    if (spans.isEmpty() || firstPosition >= spans.getLast().startPosition) {
+      addMessage(firstPosition, recordPosition, timestampMs);
+    } else if (spans.size() > 1) {
+      Span previous = spans.get(spans.size() - 2).createCopy();
+      previous.includeMessage(recordPosition, timestampMs);
+      spans.set(spans.size() - 2, previous);
+    }
+    addMessage(commandPosition, recordPosition, timestampMs);
+  }
+
+  /** Limits {@code timeMs} to the timestamps that the command at a visible position can have. */
+  public long clampTime(long visiblePosition, long timeMs) {
+    int low = 0;
+    int high = spans.size();
+    while (high - low > 1) {
+      int middle = (low + high) >>> 1;
+      if (spans.get(middle).startPosition <= visiblePosition) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    long earliestMs = low == 0 ? 0 : spans.get(low - 1).latestTimestampMs;
+    return spans.isEmpty()
+        ? timeMs
+        : Math.min(Math.max(timeMs, earliestMs), spans.get(low).latestTimestampMs);
+  }
+
   /** Drops the spans whose messages all became visible below {@code visiblePosition}. */
   void discardBefore(long visiblePosition) {
     int count = 0;

@@ -40,6 +40,7 @@ public final class TimerService implements BrokerComponent {
   private final QueueTable queueTable;
   private final ScheduleStore store;
   private final TimerBodyStore bodies;
+  private final TimerRoutingHashes routingHashes;
   private final HeldTimers heldTimers;
   private final HistoryWeights historyWeights = new HistoryWeights();
   private long nextReadMs = Long.MIN_VALUE;
@@ -71,6 +72,7 @@ public final class TimerService implements BrokerComponent {
             context.options().getTimerBucketBytes(),
             checkpoint,
             bodies);
+    routingHashes = new TimerRoutingHashes(context, queueTable, store);
     heldTimers = new HeldTimers(checkpoint);
     new CancellationHandler(context, queueTable, store, heldTimers, rollbackFinder)
         .registerHandlers(context.dispatcher());
@@ -277,9 +279,11 @@ public final class TimerService implements BrokerComponent {
     long pendingCount = store.getPendingCount();
     if (!queueTable.hasCapacity()
         || !store.hasCapacity()
+        || !routingHashes.tryLoadHashes(fire)
         || !store.tryFireTimers(fire.throughMs(), fire.maxCount(), this::publishTimer)) {
       return false;
     }
+    routingHashes.clearHashes();
     historyWeights.limitTotal(store.getEventDiskBytes());
     if (timerProposer != null) {
       firedAsLeaderCount += pendingCount - store.getPendingCount();
@@ -290,11 +294,17 @@ public final class TimerService implements BrokerComponent {
 
   private void publishTimer(
       int queueId, long position, int size, int checksum, int tagHash, long keyHash) {
-    TopicMetadata topic = queueTable.findTopic(queueId);
+    TopicMetadata topic = queueTable.findTopic(queueId, position);
     if (topic != null) {
       historyWeights.addTimer(topic.topicId());
     }
-    queueTable.publishMessage(queueId, position, size, checksum, tagHash, keyHash);
+    queueTable.publishMessage(
+        queueId,
+        position,
+        size,
+        checksum,
+        tagHash,
+        routingHashes.getKeyHash(queueId, position, checksum, keyHash));
   }
 
   private boolean applySplit(Command command) {

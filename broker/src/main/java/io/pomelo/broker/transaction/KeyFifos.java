@@ -4,6 +4,7 @@ import static io.pomelo.broker.transaction.RowPool.NO_ROW;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.queue.OrderKey;
+import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.transaction.HeldMessages.State;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
@@ -31,6 +32,7 @@ final class KeyFifos implements Encodable {
   private static final int ROLLED_BACK_ENTRY = 2;
 
   private final HeldMessages messages;
+  private final QueueTable queues;
   private final RowPool fifos;
   private final ShardedLongMap fifosByKey;
   private final OrderKeyFilter filter;
@@ -42,7 +44,8 @@ final class KeyFifos implements Encodable {
    */
   private final NavigableSet<Long> reorderedPositions = new TreeSet<>();
 
-  KeyFifos(HeldMessages messages) {
+  KeyFifos(HeldMessages messages, QueueTable queues) {
+    this.queues = queues;
     this.messages = messages;
     fifos = new RowPool(LENGTH + 1);
     fifosByKey = new ShardedLongMap();
@@ -54,7 +57,8 @@ final class KeyFifos implements Encodable {
     this.messages = messages;
     fifos = original.fifos.takeSnapshot();
     fifosByKey = original.fifosByKey.takeSnapshot();
-    // Encoding does not read the filter.
+    // Encoding reads neither of these.
+    queues = original.queues;
     filter = original.filter;
     releasableKeys.addAll(original.releasableKeys);
   }
@@ -220,7 +224,11 @@ final class KeyFifos implements Encodable {
     return (int) fifosByKey.get(orderKey);
   }
 
-  private long getOrderKey(int message) {
-    return OrderKey.of(messages.getQueueId(message), messages.getKeyHash(message));
+  long getOrderKey(int message) {
+    return OrderKey.ofStoredRecord(
+        queues,
+        messages.getQueueId(message),
+        messages.getPosition(message),
+        messages.getKeyHash(message));
   }
 }

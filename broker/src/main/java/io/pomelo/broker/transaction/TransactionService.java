@@ -65,7 +65,7 @@ public final class TransactionService implements BrokerComponent {
   private final TimerService timers;
   private final HeldMessages messages = new HeldMessages();
   private final OpenTransactions transactions = new OpenTransactions(messages);
-  private final KeyFifos fifos = new KeyFifos(messages);
+  private final KeyFifos fifos;
   private final DecisionHistory history = new DecisionHistory();
   private final TransactionMemory memory;
   private final TransactionDescriber describer;
@@ -86,6 +86,7 @@ public final class TransactionService implements BrokerComponent {
     this.ageCorrection = ageCorrection;
     this.queues = queues;
     this.timers = timers;
+    fifos = new KeyFifos(messages, queues);
     sealedQueueHolds = new SealedQueueHolds(queues, messages);
     describer =
         new TransactionDescriber(
@@ -102,6 +103,7 @@ public final class TransactionService implements BrokerComponent {
         new HalfMessageRelocator(context, queues, transactions, messages);
     queues.addRangeRemovalListener(relocator::captureTopics);
     queues.addUpdateListener(relocator::relocateMessages);
+    queues.addUpdateListener(() -> queues.removeClosedLineages(getLowestHeldPosition()));
 
     Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerRequestHandler(
@@ -142,7 +144,7 @@ public final class TransactionService implements BrokerComponent {
   public int getKeyBacklog(ByteBuf buffer, int index) {
     return fifos.isEmpty() || !isOrdered(buffer, index)
         ? 0
-        : fifos.getLength(OrderKey.ofRecord(buffer, index));
+        : fifos.getLength(OrderKey.ofRecord(queues, buffer, index));
   }
 
   /** Holds a plain message whose key has a backlog, until that backlog is released. */
@@ -473,10 +475,7 @@ public final class TransactionService implements BrokerComponent {
     }
     messages.setState(message, commit ? State.DELIVERABLE : State.ROLLED_BACK);
     // A message that is positioned at its commit can meet a backlog once its topic was altered.
-    if (commit
-        && !messages.isDelayed(message)
-        && fifos.getLength(OrderKey.of(messages.getQueueId(message), messages.getKeyHash(message)))
-            > 0) {
+    if (commit && !messages.isDelayed(message) && fifos.getLength(fifos.getOrderKey(message)) > 0) {
       fifos.appendCommittedMessage(message);
       memory.countWaitingMessage(message, 1);
     } else {

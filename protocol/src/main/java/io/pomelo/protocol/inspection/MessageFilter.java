@@ -22,6 +22,9 @@ public record MessageFilter(int topicId, long keyHash, long position, long fromM
     implements Encodable {
   public static final int ANY = -1;
 
+  /** A record is assumed to be stored within this time of its creation, retries included. */
+  public static final long MAX_SEND_MS = 60_000;
+
   public MessageFilter {
     if (position < ANY || fromMs < 0 || toMs < 0) {
       throw new PomeloException(

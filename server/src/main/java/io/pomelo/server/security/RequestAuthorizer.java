@@ -118,6 +118,8 @@ public final class RequestAuthorizer {
           PRODUCE_ATTEMPTS,
           REPORT_MEMBERS ->
           this::denyRequest;
+      case READ_HISTORY_INDEX, READ_HISTORY_MESSAGES, FIND_HISTORY_OFFSET, LIST_NEEDED_HISTORY ->
+          this::denyRequest;
       case REPORT_BUDGET, RESERVE_QUEUES -> this::denyRequest;
       case READ_SHARD, DECIDE_MOVE, CANCEL_OWNED_TIMERS, DECIDE_OWNED_TRANSACTIONS, RELAY_CHECKS ->
           this::denyRequest;

@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
 final class StateDigest implements CheckpointBuilder {
   /** These sections describe files, which differ between replicas. */
   private static final Set<String> LOCAL_SECTIONS =
-      Set.of("index", "schedule", "compaction", "deletion-pass", "timer-bodies");
+      Set.of("index", "imported", "schedule", "compaction", "deletion-pass", "timer-bodies");
 
   private final Map<String, Long> parts = new TreeMap<>();
 

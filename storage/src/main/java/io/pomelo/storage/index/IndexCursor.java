@@ -1,71 +1,120 @@
 package io.pomelo.storage.index;
 
-import io.pomelo.protocol.metadata.QueueIds;
-import io.pomelo.storage.queue.EntryBatch;
-import io.pomelo.storage.queue.EntryCursor;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
-/** An {@link EntryCursor} over a queue index, whose attribute is the visible position. */
+/**
+ * Iterates without blocking over the messages of one queue that this group stores; see {@link
+ * ReadMode#LOCAL}. The attribute of an entry is its visible position.
+ */
 public final class IndexCursor {
+  /** Most iterations end early, so reads from memory start small and double. */
+  private static final int FIRST_BATCH_ENTRIES = 32;
+
   private final QueueIndexStore store;
-  private final EntryCursor stored;
-  private long baseOffset;
+  private final IndexEntries batch;
+  private int queueId;
+  private long endOffset;
+  private int index;
+  private boolean isReading;
+  private @Nullable IOException failure;
 
-  IndexCursor(QueueIndexStore store, EntryCursor stored) {
+  IndexCursor(QueueIndexStore store, int batchEntries) {
     this.store = store;
-    this.stored = stored;
+    batch = new IndexEntries(batchEntries);
   }
 
-  /** See {@link EntryCursor#seekRange}. */
+  /** Selects a range; no read may be running. Entries that the store has discarded are skipped. */
   public void seekRange(int queueId, long offset, long endOffset) {
-    baseOffset = store.getBaseOffset(queueId);
-    stored.seekRange(
-        QueueIds.getRow(queueId),
-        baseOffset + offset,
-        store.ownsRow(queueId) ? baseOffset + endOffset : 0);
+    this.queueId = queueId;
+    this.endOffset = endOffset;
+    isReading = false;
+    failure = null;
+    batch.reset(offset);
+    index = 0;
   }
 
-  /** See {@link EntryCursor#tryLoad}. */
+  /**
+   * Returns whether {@link #hasEntry} may be called. Otherwise a read is running, whose completion
+   * causes a poll.
+   *
+   * @throws IOException if that read has failed
+   */
   public boolean tryLoad() throws IOException {
-    return stored.tryLoad();
+    if (failure != null) {
+      throw failure;
+    }
+    // A run of other queues' entries can be long, so it continues in a later task.
+    for (boolean isFirstRead = true; !isReading && !skipAbsentEntries(); isFirstRead = false) {
+      long offset = Math.max(batch.getEndOffset(), store.getStartOffset(queueId));
+      int count =
+          Math.clamp(
+              Math.min(endOffset, store.getEndOffset(queueId)) - offset, 0, batch.getCapacity());
+      int cachedCount = Math.min(count, Math.max(FIRST_BATCH_ENTRIES, 2 * index));
+      index = 0;
+      if (count == 0) {
+        batch.reset(offset);
+        return true;
+      }
+      if (!isFirstRead || !store.readCached(queueId, offset, cachedCount, ReadMode.LOCAL, batch)) {
+        isReading = true;
+        store.readEntries(
+            queueId,
+            offset,
+            count,
+            ReadMode.LOCAL,
+            batch,
+            () -> isReading = false,
+            cause -> failure = cause);
+      }
+    }
+    return !isReading;
   }
 
+  /** Returns false at the end of the range. */
   public boolean hasEntry() {
-    return stored.hasEntry();
+    return index < batch.getCount() && getOffset() < endOffset;
   }
 
   public void nextEntry() {
-    stored.nextEntry();
+    index++;
   }
 
   public long getOffset() {
-    return stored.getOffset() - baseOffset;
+    return batch.getFirstOffset() + index;
   }
 
   public long getPosition() {
-    return stored.getPosition();
+    return batch.getPosition(index);
   }
 
   public int getSize() {
-    return stored.getSize();
+    return batch.getSize(index);
   }
 
-  /** See {@link EntryBatch#getChecksum(int)}. */
   public int getChecksum() {
-    return stored.getChecksum();
+    return batch.getChecksum(index);
   }
 
-  /** See {@link EntryBatch#getStoredKeyHash(int)}. */
+  /** See {@link IndexEntries#getStoredKeyHash(int)}. */
   public long getStoredKeyHash() {
-    return stored.getStoredKeyHash();
+    return batch.getStoredKeyHash(index);
   }
 
-  /** See {@link EntryBatch#hasRoutingHash(int)}. */
+  /** See {@link IndexEntries#hasRoutingHash(int)}. */
   public boolean hasRoutingHash() {
-    return stored.hasRoutingHash();
+    return batch.hasRoutingHash(index);
   }
 
   public long getAttribute() {
-    return stored.getAttribute();
+    return batch.getAttribute(index);
+  }
+
+  /** Returns whether the batch has another message. */
+  private boolean skipAbsentEntries() {
+    while (index < batch.getCount() && !batch.isPresent(index)) {
+      index++;
+    }
+    return index < batch.getCount();
   }
 }

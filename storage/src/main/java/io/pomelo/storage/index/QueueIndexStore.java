@@ -3,25 +3,27 @@ package io.pomelo.storage.index;
 import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.log.RecordReader;
 import io.pomelo.storage.queue.EntryBatch;
-import io.pomelo.storage.queue.EntryCursor;
 import io.pomelo.storage.queue.QueueKind;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.queue.QueueStoreContext;
 import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Collections;
+import java.util.NavigableSet;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
 
 /**
  * The indexes of all queues of a replica. Queues start at offset 0, and those of {@linkplain
- * QueueIds generation} 0 exist implicitly. A queue whose row belongs to another one is empty.
+ * QueueIds generation} 0 exist implicitly. A queue whose row belongs to another one is empty. The
+ * lower offsets of a queue that was split or moved are in {@link IndexPart}s, which reads include.
  *
- * <p>End offsets and entries are replicated state. Start offsets, cache contents and sizes are
- * local, so apply must not depend on them. Everything runs on the replica thread.
+ * <p>End offsets, parts and entries are replicated state. Start offsets, cache contents and sizes
+ * are local, so apply must not depend on them. Everything runs on the replica thread.
  */
 public final class QueueIndexStore {
   /** Receives the result of {@link #readEntries}, after that call has returned. */
@@ -33,16 +35,27 @@ public final class QueueIndexStore {
     void onFailure(IOException failure);
   }
 
-  private final QueueStore queues;
-  private final QueueRows rows;
-  private final BitSet rowsToDiscard = new BitSet();
-  private long[] expiredPositions = {};
-  private int nextDiscardRow;
-  private long remainingDiscardCount = Long.MAX_VALUE;
+  private static final int IMPORTED_MEMORY_DIVISOR = 8;
+  private static final long MIN_IMPORTED_MEMORY_BYTES = 64 << 10;
 
-  private QueueIndexStore(QueueStore queues, QueueRows rows) {
-    this.rows = rows;
+  private final QueueStore queues;
+  private final QueueStore imported;
+  private final QueueRows rows;
+  private final LayoutTable layouts;
+  private final PartReader parts;
+  private final StoredRows storedRows;
+  private final IndexEditor editor;
+  private final OriginIndex origins;
+
+  private QueueIndexStore(QueueStore queues, QueueStore imported, Checkpoint checkpoint) {
     this.queues = queues;
+    this.imported = imported;
+    rows = new QueueRows(checkpoint);
+    layouts = new LayoutTable(checkpoint);
+    parts = new PartReader(queues, imported);
+    storedRows = new StoredRows(queues, imported, rows, layouts);
+    editor = new IndexEditor(queues, imported, rows, layouts);
+    origins = new OriginIndex(imported, layouts);
   }
 
   /** Restores every index to its state at {@code checkpoint}. This call blocks. */
@@ -52,21 +65,49 @@ public final class QueueIndexStore {
       Checkpoint checkpoint,
       IntSupplier formatVersion)
       throws IOException {
+    long importedBytes =
+        Math.max(MIN_IMPORTED_MEMORY_BYTES, memoryBudgetBytes / IMPORTED_MEMORY_DIVISOR);
     return new QueueIndexStore(
         QueueStore.open(context, QueueKind.INDEX, memoryBudgetBytes, checkpoint, formatVersion),
-        new QueueRows(checkpoint));
+        QueueStore.open(context, QueueKind.IMPORTED, importedBytes, checkpoint, formatVersion),
+        checkpoint);
   }
 
-  /**
-   * Gives the new queue {@code queueId} its row, and deletes the row's previous queue, which may
-   * have had the same id.
-   */
+  /** Must precede the first read of a queue that has parts. */
+  public void setPartSources(RecordReader recordReader, RemoteIndex remoteIndex) {
+    parts.setSources(recordReader, remoteIndex);
+  }
+
+  public IndexEditor getEditor() {
+    return editor;
+  }
+
+  public StoredRows getStoredRows() {
+    return storedRows;
+  }
+
+  public OriginIndex getOrigins() {
+    return origins;
+  }
+
+  /** {@code queueId} may be any number. */
+  public QueueLayout getLayout(int queueId) {
+    return layouts.getLayout(queueId);
+  }
+
+  /** Returns the ids of the queues that have a remote prefix, as a read-only view. */
+  public NavigableSet<Integer> listRemoteQueueIds() {
+    return Collections.unmodifiableNavigableSet(layouts.getRemoteQueueIds());
+  }
+
+  /** Returns the count of layouts and of their parts. */
+  public long countLayoutElements() {
+    return layouts.getElementCount();
+  }
+
+  /** See {@link IndexEditor#openQueue}. */
   public void openQueue(int queueId) {
-    if (!ownsRow(queueId) || getEndOffset(queueId) > 0) {
-      int row = QueueIds.getRow(queueId);
-      queues.clearQueue(row);
-      rows.assignRow(queueId, queues.getEndOffset(row));
-    }
+    editor.openQueue(queueId, 0);
   }
 
   /** Returns the id of the queue that {@code row} belongs to, which may be deleted. */
@@ -82,7 +123,14 @@ public final class QueueIndexStore {
     return queues.getRepairableStore();
   }
 
-  /** Passes all entries to {@code visitor}, as {@link QueueStore#visitEntries} specifies. */
+  public RepairableStore getImportedStore() {
+    return imported.getRepairableStore();
+  }
+
+  /**
+   * Passes the entries of the queue's own row to {@code visitor}, as {@link
+   * QueueStore#visitEntries} specifies.
+   */
   public void visitEntries(int queueId, Consumer<EntryBatch> visitor) throws IOException {
     long baseOffset = getBaseOffset(queueId);
     int row = QueueIds.getRow(queueId);
@@ -105,7 +153,7 @@ public final class QueueIndexStore {
    * Returns whether the next command may be applied; one command may append any number of entries.
    */
   public boolean hasCapacity() {
-    return queues.hasCapacity();
+    return queues.hasCapacity() && imported.hasCapacity();
   }
 
   /**
@@ -126,22 +174,44 @@ public final class QueueIndexStore {
         - getBaseOffset(queueId);
   }
 
-  /** Returns the lowest offset that this replica holds. The first entries may be expired. */
+  /** Returns the lowest offset that a read can return. The first entries may be expired. */
   public long getStartOffset(int queueId) {
+    QueueLayout layout = layouts.getLayout(queueId);
+    for (int index = 0; index < layout.parts().size(); index++) {
+      long offset = parts.getStartOffset(layout.parts().get(index));
+      if (offset < layout.parts().get(index).endOffset()) {
+        return offset;
+      }
+    }
     return ownsRow(queueId)
-        ? queues.getStartOffset(QueueIds.getRow(queueId)) - getBaseOffset(queueId)
-        : 0;
+        ? queues.findStoredOffset(
+                QueueIds.getRow(queueId), toStoredOffset(queueId, layout.ownStartOffset()))
+            - getBaseOffset(queueId)
+        : layout.ownStartOffset();
   }
 
   /** Returns the offset of the queue's next entry. */
   public long getEndOffset(int queueId) {
     return ownsRow(queueId)
         ? queues.getEndOffset(QueueIds.getRow(queueId)) - getBaseOffset(queueId)
-        : 0;
+        : layouts.getLayout(queueId).ownStartOffset();
   }
 
-  /** Reads from memory, as {@link QueueStore#readCached} specifies. */
+  /**
+   * Reads from memory, as {@link QueueStore#readCached} specifies, but at most to the end of a
+   * part.
+   */
   public boolean readCached(int queueId, long offset, int maxCount, IndexEntries target) {
+    return readCached(queueId, offset, maxCount, ReadMode.EXACT, target);
+  }
+
+  boolean readCached(int queueId, long offset, int maxCount, ReadMode mode, IndexEntries target) {
+    QueueLayout layout = layouts.getLayout(queueId);
+    if (offset < layout.ownStartOffset()) {
+      IndexPart part = layout.findPart(offset);
+      return part != null && parts.readCached(layout, part, offset, maxCount, mode, target);
+    }
+    target.setPart(null);
     if (!ownsRow(queueId)) {
       target.reset(offset);
       return true;
@@ -155,56 +225,130 @@ public final class QueueIndexStore {
     return isCached;
   }
 
-  /** Reads from memory or disk, as {@link QueueStore#readEntries} specifies. */
+  /**
+   * Reads from wherever the entries are, as {@link QueueStore#readEntries} specifies. A remote
+   * prefix may fail with a {@link RemoteIndex.UnavailableException}.
+   */
   public void readEntries(int queueId, long offset, int maxCount, ReadCallback callback) {
     IndexEntries entries = new IndexEntries(maxCount);
+    readEntries(
+        queueId,
+        offset,
+        maxCount,
+        ReadMode.EXACT,
+        entries,
+        () -> callback.onEntries(entries),
+        callback::onFailure);
+  }
+
+  /** As the other overload. Until a callback runs, {@code target} belongs to the store. */
+  public void readEntries(
+      int queueId,
+      long offset,
+      int maxCount,
+      ReadMode mode,
+      IndexEntries target,
+      Runnable onSuccess,
+      Consumer<IOException> onFailure) {
+    QueueLayout layout = layouts.getLayout(queueId);
+    IndexPart part = layout.findPart(offset);
+    if (mode == ReadMode.LOCAL && part instanceof IndexPart.Remote) {
+      part = layout.findPart(part.endOffset());
+    }
+    if (part == null || maxCount == 0) {
+      readOwnEntries(
+          queueId,
+          Math.max(offset, layout.ownStartOffset()),
+          maxCount,
+          target,
+          onSuccess,
+          onFailure);
+      return;
+    }
+    long startOffset = Math.max(offset, part.startOffset());
+    LongConsumer retry =
+        next -> readEntries(queueId, next, maxCount, mode, target, onSuccess, onFailure);
+    Runnable completion =
+        () -> {
+          if (!layouts.hasLayout(queueId)) {
+            target.reset(offset);
+            onSuccess.run();
+          } else if (target.getCount() == 0) {
+            retry.accept(target.getFirstOffset());
+          } else {
+            onSuccess.run();
+          }
+        };
+    parts.readEntries(
+        layout,
+        part,
+        startOffset,
+        maxCount,
+        mode,
+        target,
+        completion,
+        failure -> {
+          // What the read has missed may have expired, or have been copied here, meanwhile.
+          if (layouts.getLayout(queueId).isChangedAt(startOffset, layout)) {
+            retry.accept(offset);
+          } else {
+            onFailure.accept(failure);
+          }
+        });
+  }
+
+  private void readOwnEntries(
+      int queueId,
+      long offset,
+      int maxCount,
+      IndexEntries target,
+      Runnable onSuccess,
+      Consumer<IOException> onFailure) {
     boolean ownedRow = ownsRow(queueId);
-    long storedOffset = toStoredOffset(queueId, offset);
+    long baseOffset = getBaseOffset(queueId);
+    long storedOffset = ownedRow ? toStoredOffset(queueId, offset) : Long.MAX_VALUE;
+    target.setPart(null);
     queues.readEntries(
         QueueIds.getRow(queueId),
         storedOffset,
         maxCount,
-        entries,
+        target,
         () -> {
-          if (ownedRow && ownsRow(queueId)) {
-            entries.shiftOffsets(offset - storedOffset);
+          if (ownedRow && ownsRow(queueId) && getBaseOffset(queueId) == baseOffset) {
+            target.shiftOffsets(offset - storedOffset);
           } else {
-            entries.reset(offset);
+            target.reset(offset);
           }
-          callback.onEntries(entries);
+          onSuccess.run();
         },
-        callback::onFailure);
+        onFailure);
   }
 
   public IndexCursor newCursor(int batchEntries) {
-    return new IndexCursor(this, new EntryCursor(queues, batchEntries));
+    return new IndexCursor(this, batchEntries);
   }
 
   /**
    * Lets later polls reclaim the queue's entries that became visible below {@code visiblePosition}.
+   * It changes the replicated layout of a queue that has one, so it belongs to apply.
    */
   public void discardBefore(int queueId, long visiblePosition) {
-    int row = QueueIds.getRow(queueId);
-    if (row >= expiredPositions.length) {
-      expiredPositions =
-          Arrays.copyOf(expiredPositions, Math.max(row + 1, 2 * expiredPositions.length));
+    if (layouts.hasLayout(queueId)) {
+      layouts.putLayout(queueId, layouts.getLayout(queueId).expireBefore(visiblePosition));
     }
-    if (ownsRow(queueId) && visiblePosition > expiredPositions[row]) {
-      expiredPositions[row] = visiblePosition;
-      rowsToDiscard.set(row);
+    if (ownsRow(queueId)) {
+      storedRows.expireOwnEntries(QueueIds.getRow(queueId), visiblePosition);
     }
   }
 
   /** Lets the polls until the next call discard entries of up to {@code queueCount} queues. */
   public void limitDiscards(int queueCount) {
-    remainingDiscardCount = queueCount;
+    storedRows.limitDiscards(queueCount);
   }
 
-  /** Removes all entries of the queue. Its start offset becomes its end offset. */
+  /** See {@link IndexEditor#deleteQueue}. */
   public void deleteQueue(int queueId) {
-    if (ownsRow(queueId)) {
-      queues.clearQueue(QueueIds.getRow(queueId));
-    }
+    editor.deleteQueue(queueId);
   }
 
   /**
@@ -212,22 +356,21 @@ public final class QueueIndexStore {
    * offsets.
    */
   public void releaseRows(int rowLimit) {
-    rowsToDiscard.clear(rowLimit, Integer.MAX_VALUE);
-    expiredPositions = Arrays.copyOf(expiredPositions, Math.min(rowLimit, expiredPositions.length));
-    queues.releaseQueues(rowLimit);
+    storedRows.releaseRows(rowLimit);
   }
 
   public long getMemoryBytes() {
-    return queues.getMemoryBytes();
+    return queues.getMemoryBytes() + imported.getMemoryBytes();
   }
 
   public long getDiskBytes() {
-    return queues.getDiskBytes();
+    return queues.getDiskBytes() + imported.getDiskBytes();
   }
 
-  /** See {@link QueueStore#estimateFileBytes}. */
+  /** See {@link QueueStore#estimateFileBytes}. It omits the queue's parts. */
   public long estimateFileBytes(int queueId, long offset) {
-    return queues.estimateFileBytes(QueueIds.getRow(queueId), toStoredOffset(queueId, offset));
+    long ownOffset = Math.max(offset, layouts.getLayout(queueId).ownStartOffset());
+    return queues.estimateFileBytes(QueueIds.getRow(queueId), toStoredOffset(queueId, ownOffset));
   }
 
   /** See {@link QueueStore#countUnwrittenEntries}. */
@@ -236,48 +379,41 @@ public final class QueueIndexStore {
   }
 
   public long getRetiredDiskBytes() {
-    return queues.getRetiredDiskBytes();
+    return queues.getRetiredDiskBytes() + imported.getRetiredDiskBytes();
   }
 
   /** See {@link QueueStore#getProtectedDiskBytes}. */
   public long getProtectedDiskBytes() {
-    return queues.getProtectedDiskBytes();
+    return queues.getProtectedDiskBytes() + imported.getProtectedDiskBytes();
   }
 
   public void poll() {
-    discardExpiredEntries();
+    storedRows.discardEntries();
     queues.poll();
+    imported.poll();
   }
 
   public void captureCheckpoint(CheckpointBuilder builder) {
     queues.captureCheckpoint(builder);
     rows.captureCheckpoint(builder);
+    layouts.captureCheckpoint(builder);
+    if (imported.getQueueIdLimit() > 0) {
+      imported.captureCheckpoint(builder);
+    }
   }
 
   public void close() {
     queues.close();
+    imported.close();
   }
 
-  long getBaseOffset(int queueId) {
+  private long getBaseOffset(int queueId) {
     return rows.getBaseOffset(QueueIds.getRow(queueId));
   }
 
   /** Saturates, because a client may name any offset. */
   private long toStoredOffset(int queueId, long offset) {
     long baseOffset = getBaseOffset(queueId);
-    return baseOffset + Math.min(offset, Long.MAX_VALUE - baseOffset);
-  }
-
-  private void discardExpiredEntries() {
-    for (; remainingDiscardCount > 0; remainingDiscardCount--) {
-      int row = rowsToDiscard.nextSetBit(nextDiscardRow);
-      nextDiscardRow = row + 1;
-      if (row < 0) {
-        return;
-      }
-      if (queues.tryDiscardEntries(row, expiredPositions[row])) {
-        rowsToDiscard.clear(row);
-      }
-    }
+    return baseOffset + Math.min(offset, Long.MAX_VALUE - Math.max(0, baseOffset));
   }
 }

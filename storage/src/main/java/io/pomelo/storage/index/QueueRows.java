@@ -30,9 +30,11 @@ final class QueueRows {
     return QueueIds.of((int) getOrigin(row) & GENERATION_MASK, row);
   }
 
-  /** Returns the stored offset of the first entry of the row's queue. */
+  /**
+   * Returns the stored offset of the queue's offset 0. It is negative if the queue began higher.
+   */
   long getBaseOffset(int row) {
-    return getOrigin(row) >>> QueueIds.GENERATION_BITS;
+    return getOrigin(row) >> QueueIds.GENERATION_BITS;
   }
 
   void assignRow(int queueId, long baseOffset) {

@@ -36,7 +36,7 @@ final class BlockDamage implements Damage {
     this.directory = directory;
     this.file = file;
     cause = range.cause();
-    isExpirable = kind == QueueKind.INDEX && !file.isJournal();
+    isExpirable = kind != QueueKind.SCHEDULE && !file.isJournal();
     remainingBlocks = range.blocks();
   }
 

@@ -134,6 +134,19 @@ public class EntryBatch {
     words[(count - 1) * ENTRY_WORDS + ATTRIBUTE_WORD] = attribute;
   }
 
+  protected final void setSize(int index, int size) {
+    words[index * ENTRY_WORDS] = packInts(getCrossReference(index), size);
+  }
+
+  /** Sets the high half of the key hash. */
+  protected final void setRoutingHash(int index, long routingHash) {
+    words[index * ENTRY_WORDS + EXTENSION_WORD] = packInts((int) routingHash, getChecksum(index));
+  }
+
+  protected final void setAttribute(int index, long attribute) {
+    words[index * ENTRY_WORDS + ATTRIBUTE_WORD] = attribute;
+  }
+
   /**
    * Returns the link between the two copies of an entry. In the journal it is the queue id; in a
    * queue it is the low 32 bits of the journal offset.

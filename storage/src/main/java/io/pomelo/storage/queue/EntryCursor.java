@@ -43,7 +43,7 @@ public final class EntryCursor {
       throw failure;
     }
     if (!isReading && index == batch.getCount()) {
-      long offset = Math.max(batch.getEndOffset(), queues.getStartOffset(queueId));
+      long offset = queues.findStoredOffset(queueId, batch.getEndOffset());
       int count = Math.clamp(endOffset - offset, 0, batch.getCapacity());
       int cachedCount = Math.min(count, Math.max(FIRST_BATCH_ENTRIES, 2 * index));
       index = 0;
@@ -67,6 +67,15 @@ public final class EntryCursor {
 
   public long getOffset() {
     return batch.getFirstOffset() + index;
+  }
+
+  /** Returns the batch that has the current entry at {@link #getIndex}. */
+  public EntryBatch getBatch() {
+    return batch;
+  }
+
+  public int getIndex() {
+    return index;
   }
 
   public long getPosition() {

@@ -13,8 +13,8 @@ import java.util.function.Predicate;
  * The offsets and files of every queue, and the files of the journal: what a checkpoint records.
  * The layout is flat arrays and immutable lists, so that a copy does not visit each queue.
  *
- * <p>A queue's files are contiguous and end at its <i>unwritten offset</i>. The entries from there
- * to its end offset are in its tail and in the journal.
+ * <p>A queue's files end at its <i>unwritten offset</i>. The entries from there to its end offset
+ * are in its tail and in the journal. Only {@link #retireFiles} leaves holes between files.
  */
 final class QueueCatalog implements Encodable {
   private static final int FORMAT_VERSION = 1;
@@ -124,7 +124,14 @@ final class QueueCatalog implements Encodable {
     return queueId < getQueueCount() ? filesByQueue.get(queueId) : List.of();
   }
 
-  /** Returns the file of a written entry. */
+  /** Returns the first offset from {@code offset} on that is not discarded. */
+  long findStoredOffset(int queueId, long offset) {
+    return offset >= getUnwrittenOffset(queueId) || getFiles(queueId).isEmpty()
+        ? Math.max(offset, getUnwrittenOffset(queueId))
+        : Math.max(offset, getFile(queueId, offset).firstOffset());
+  }
+
+  /** Returns the file of a written entry, or the next file if the entry is discarded. */
   QueueFile getFile(int queueId, long offset) {
     for (QueueFile file : getFiles(queueId)) {
       if (offset < file.endOffset()) {
@@ -163,6 +170,29 @@ final class QueueCatalog implements Encodable {
     if (retiredCount > 0) {
       setFiles(queueId, files.subList(retiredCount, files.size()));
     }
+  }
+
+  /** Retires the matching files. The last one stays while any other does. */
+  void retireFiles(int queueId, Predicate<QueueFile> isObsolete) {
+    retireOldestFiles(queueId, isObsolete);
+    List<QueueFile> files = getFiles(queueId);
+    List<QueueFile> keptFiles = new ArrayList<>();
+    for (QueueFile file : files) {
+      if (file.equals(files.getLast()) || !isObsolete.test(file)) {
+        keptFiles.add(file);
+      } else {
+        diskBytes -= file.getLength();
+        addRetiredFile(file);
+      }
+    }
+    if (keptFiles.size() < files.size()) {
+      setFiles(queueId, keptFiles);
+    }
+  }
+
+  /** Returns whether any entry of {@code file} is still stored. */
+  boolean isLive(QueueFile file) {
+    return findStoredOffset(file.queueId(), file.firstOffset()) < file.endOffset();
   }
 
   void addRetiredFile(QueueFile file) {

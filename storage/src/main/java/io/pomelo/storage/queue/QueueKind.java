@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum QueueKind {
   /** Apply never reads the entries, and readers skip an entry whose attribute is 0 as expired. */
   INDEX,
+  /** Like {@link #INDEX}, for the messages that other groups have handed over. */
+  IMPORTED,
   /** Apply reads the entries, so none can be substituted. */
   SCHEDULE;
 

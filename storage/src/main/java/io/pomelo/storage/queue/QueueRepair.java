@@ -122,7 +122,7 @@ final class QueueRepair implements RepairableStore {
   }
 
   boolean isLive(QueueFile file) {
-    return file.endOffset() > catalog.getStartOffset(file.queueId());
+    return catalog.isLive(file);
   }
 
   @Override
@@ -287,7 +287,7 @@ final class QueueRepair implements RepairableStore {
   }
 
   /**
-   * Concatenates zeros up to {@code firstOffset}, {@code files} up to {@code tailOffset}, and
+   * Concatenates {@code files} up to {@code tailOffset}, with zeros where they have no entry, and
    * {@code tail}. Blocks.
    */
   private DataCopy assembleCopy(
@@ -297,10 +297,11 @@ final class QueueRepair implements RepairableStore {
       long tailOffset,
       EntryBatch tail,
       EntryFormat format) {
-    ByteBuf content =
-        Unpooled.buffer().writeZero((int) (firstOffset - offset) * format.getEntryBytes());
+    ByteBuf content = Unpooled.buffer();
+    long discardedCount = tailOffset - offset;
     for (QueueFile file : files) {
       long fileOffset = Math.max(firstOffset, file.firstOffset());
+      padCopy(content, fileOffset - offset, format);
       EntryBatch entries =
           new EntryBatch((int) (Math.min(tailOffset, file.endOffset()) - fileOffset));
       try {
@@ -309,8 +310,14 @@ final class QueueRepair implements RepairableStore {
         return new DataCopy(Status.DAMAGED);
       }
       entries.writeEntries(content, format);
+      discardedCount -= entries.getCount();
     }
+    padCopy(content, tailOffset - offset, format);
     tail.writeEntries(content, format);
-    return new DataCopy(firstOffset > offset ? Status.DISCARDED : Status.INTACT, content);
+    return new DataCopy(discardedCount > 0 ? Status.DISCARDED : Status.INTACT, content);
+  }
+
+  private static void padCopy(ByteBuf content, long entryCount, EntryFormat format) {
+    content.writeZero((int) entryCount * format.getEntryBytes() - content.writerIndex());
   }
 }

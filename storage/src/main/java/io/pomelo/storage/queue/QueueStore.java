@@ -100,7 +100,9 @@ public final class QueueStore {
       throws IOException {
     EntryBatch entries =
         new EntryBatch(Math.clamp(getEndOffset(queueId) - offset, 0, VISITED_BATCH_ENTRIES));
-    for (long next = offset; next < getEndOffset(queueId); next = entries.getEndOffset()) {
+    for (long next = findStoredOffset(queueId, offset);
+        next < getEndOffset(queueId);
+        next = findStoredOffset(queueId, entries.getEndOffset())) {
       if (!readCached(queueId, next, VISITED_BATCH_ENTRIES, entries)) {
         QueueFile file = catalog.getFile(queueId, next);
         directory.readEntries(
@@ -169,6 +171,16 @@ public final class QueueStore {
     return catalog.getStartOffset(queueId);
   }
 
+  /** Returns the first offset from {@code offset} on that is not discarded. */
+  public long findStoredOffset(int queueId, long offset) {
+    return catalog.findStoredOffset(queueId, offset);
+  }
+
+  /** Returns a number above the id of every queue that has had an entry. */
+  public int getQueueIdLimit() {
+    return catalog.getQueueCount();
+  }
+
   public long getEndOffset(int queueId) {
     return catalog.getEndOffset(queueId);
   }
@@ -203,7 +215,7 @@ public final class QueueStore {
   }
 
   /**
-   * Fills {@code target} from {@code offset}, or from the start offset if that is higher. The
+   * Fills {@code target} from {@code offset}, or from the next entry that is not discarded. The
    * result may be shorter than {@code maxCount}, but is empty only at the end of the queue. One of
    * the callbacks runs after this call has returned, unless the store closes first; until then,
    * {@code target} belongs to the store.
@@ -234,6 +246,36 @@ public final class QueueStore {
       cache.discardBefore(queueId, cache.searchAttribute(queueId, minAttribute));
     } else if (files.getLast().firstAttribute() < minAttribute && !files.getLast().isSealed()) {
       // A file that kept growing would never expire. Sealing limits it to one retention period.
+      catalog.putLastFile(files.getLast().toSealed());
+    }
+    return true;
+  }
+
+  /**
+   * Like {@link #tryDiscardEntries}, for the entries that are in none of {@code ranges}. One range
+   * that stays does not keep the files after it.
+   */
+  public boolean tryRetainRanges(int queueId, List<RetainedRange> ranges) {
+    if (cache.isWriting(queueId)) {
+      return false;
+    }
+    catalog.retireFiles(
+        queueId, file -> ranges.stream().noneMatch(range -> range.mayIncludeEntryOf(file)));
+    List<QueueFile> files = catalog.getFiles(queueId);
+    if (files.isEmpty()) {
+      long offset = getEndOffset(queueId);
+      for (RetainedRange range : ranges) {
+        long firstOffset =
+            Math.max(range.startOffset(), cache.searchAttribute(queueId, range.minAttribute()));
+        offset = firstOffset < range.endOffset() ? Math.min(offset, firstOffset) : offset;
+      }
+      cache.discardBefore(queueId, offset);
+    } else if (!files.getLast().isSealed()
+        && ranges.stream()
+            .noneMatch(
+                range ->
+                    range.containsEntry(
+                        files.getLast().firstOffset(), files.getLast().firstAttribute()))) {
       catalog.putLastFile(files.getLast().toSealed());
     }
     return true;
@@ -292,7 +334,7 @@ public final class QueueStore {
   }
 
   private void startRead(AsyncRead read) {
-    long offset = Math.max(read.offset(), getStartOffset(read.queueId()));
+    long offset = findStoredOffset(read.queueId(), read.offset());
     if (readCached(read.queueId(), offset, read.maxCount(), read.target())) {
       read.onSuccess().run();
       return;
@@ -312,8 +354,7 @@ public final class QueueStore {
   }
 
   private void handleReadFailure(AsyncRead read, QueueFile file, IOException failure) {
-    boolean wasFileRetired = file.endOffset() <= getStartOffset(read.queueId());
-    if (wasFileRetired) {
+    if (!catalog.isLive(file)) {
       startRead(read);
     } else {
       repair.inspectFile(file);

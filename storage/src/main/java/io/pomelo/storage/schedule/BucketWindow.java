@@ -47,6 +47,7 @@ final class BucketWindow {
   private long endKey = Long.MAX_VALUE;
 
   private long loadedTimerCount;
+  private boolean lacksRoutingHashes;
 
   BucketWindow(QueueStore queues, Bucket bucket, long maxBytes) {
     this(queues, bucket, maxBytes, new FiredTimers(0, 0, new LongHashSet()));
@@ -118,13 +119,7 @@ final class BucketWindow {
               page.getPosition(index),
               startMs + timers.getHeadDueMs())) {
         publishedCount++;
-        sink.publishMessage(
-            (int) page.getAttribute(index),
-            page.getPosition(index),
-            page.getSize(index),
-            page.getChecksum(index),
-            page.getTagHash(index),
-            page.getStoredKeyHash(index));
+        passTimer(page, index, sink);
       }
       count++;
       lastDueMs = timers.getHeadDueMs();
@@ -132,6 +127,32 @@ final class BucketWindow {
       timers.removeHead();
     }
     return new FiredRange(count, publishedCount, lastDueMs, lastOffset);
+  }
+
+  /** Passes those timers without a routing hash to {@code sink} that firing could publish. */
+  void visitUnroutedTimers(long throughMs, int maxCount, TimerSink sink) {
+    if (!lacksRoutingHashes) {
+      return;
+    }
+    timers.forFirstEntries(
+        throughMs - startMs,
+        maxCount,
+        (page, index) -> {
+          long offset = baseOffset + (page.getAttribute(index) >>> Integer.SIZE);
+          if (!page.hasRoutingHash(index) && !isCancelled(page.getPosition(index), offset)) {
+            passTimer(page, index, sink);
+          }
+        });
+  }
+
+  private static void passTimer(EntryBatch page, int index, TimerSink sink) {
+    sink.publishMessage(
+        (int) page.getAttribute(index),
+        page.getPosition(index),
+        page.getSize(index),
+        page.getChecksum(index),
+        page.getTagHash(index),
+        page.getStoredKeyHash(index));
   }
 
   void close() {
@@ -161,6 +182,7 @@ final class BucketWindow {
     }
     timers.addEntry(relativeDueMs, events, index, attribute);
     loadedTimerCount++;
+    lacksRoutingHashes |= !events.hasRoutingHash(index);
     if (timers.estimateBytes() > maxBytes - getMaxCancellationBytes()) {
       endKey = Math.min(endKey, timers.removeLatestEntries());
     }

@@ -66,6 +66,16 @@ final class DueTimeHeap implements FiringOrder {
   }
 
   @Override
+  public void forFirstEntries(long throughMs, int count, ObjIntConsumer<EntryBatch> action) {
+    List<Long> visitedKeys = new ArrayList<>();
+    while (visitedKeys.size() < count && findHead() && getHeadDueMs() <= throughMs) {
+      action.accept(getHeadPage(), getHeadIndex());
+      visitedKeys.add(keys.remove());
+    }
+    keys.addAll(visitedKeys);
+  }
+
+  @Override
   public long getEntryCount() {
     return keys.size();
   }

@@ -46,12 +46,17 @@ final class EntryFifo {
     return headIndex;
   }
 
-  void forEachEntry(ObjIntConsumer<EntryBatch> action) {
-    for (Page page = head; page != null; page = page.next) {
-      for (int index = page == head ? headIndex : 0; index < page.getCount(); index++) {
+  /** Passes the oldest entries to {@code action}, and returns their count. */
+  int forFirstEntries(int maxCount, ObjIntConsumer<EntryBatch> action) {
+    int count = 0;
+    for (Page page = head; page != null && count < maxCount; page = page.next) {
+      for (int index = page == head ? headIndex : 0;
+          index < page.getCount() && count < maxCount;
+          index++, count++) {
         action.accept(page, index);
       }
     }
+    return count;
   }
 
   void removeHead() {

@@ -23,6 +23,9 @@ interface FiringOrder {
   /** Passes at least the remaining entries to {@code action}, each as a batch and an index. */
   void forEachEntry(ObjIntConsumer<EntryBatch> action);
 
+  /** Like {@link #forEachEntry}, for the first {@code count} entries due by {@code throughMs}. */
+  void forFirstEntries(long throughMs, int count, ObjIntConsumer<EntryBatch> action);
+
   long getEntryCount();
 
   /** Returns about how much heap the entries need. */

@@ -89,9 +89,16 @@ final class MillisecondSlots implements FiringOrder {
 
   @Override
   public void forEachEntry(ObjIntConsumer<EntryBatch> action) {
-    for (EntryFifo slot : slots) {
+    forFirstEntries(Long.MAX_VALUE, Integer.MAX_VALUE, action);
+  }
+
+  @Override
+  public void forFirstEntries(long throughMs, int count, ObjIntConsumer<EntryBatch> action) {
+    int remainingCount = count;
+    for (int dueMs = firstSlot; dueMs < slots.length && dueMs <= throughMs; dueMs++) {
+      EntryFifo slot = slots[dueMs];
       if (slot != null) {
-        slot.forEachEntry(action);
+        remainingCount -= slot.forFirstEntries(remainingCount, action);
       }
     }
   }

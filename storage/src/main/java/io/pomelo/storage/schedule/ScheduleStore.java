@@ -387,11 +387,7 @@ public final class ScheduleStore {
   public boolean tryFireTimers(long throughMs, int maxCount, TimerSink sink) {
     Objects.checkIndex(maxCount, MAX_FIRE_COUNT + 1);
     List<Bucket> buckets = listDueBuckets(throughMs, maxCount);
-    boolean areAllLoaded = true;
-    for (Bucket bucket : buckets) {
-      areAllLoaded &= cache.loadDueBucket(bucket, throughMs).tryCatchUp();
-    }
-    if (!areAllLoaded) {
+    if (!tryLoadBuckets(buckets, throughMs)) {
       return false;
     }
     int remainingCount = maxCount;
@@ -411,6 +407,32 @@ public final class ScheduleStore {
     }
     table.finishFire(throughMs);
     return true;
+  }
+
+  /**
+   * Passes to {@code visitor} at least those timers without a routing hash that {@link
+   * #tryFireTimers} would publish. Returns false while a bucket is loading.
+   */
+  public boolean tryVisitUnroutedTimers(long throughMs, int maxCount, TimerSink visitor) {
+    List<Bucket> buckets = listDueBuckets(throughMs, maxCount);
+    if (!tryLoadBuckets(buckets, throughMs)) {
+      return false;
+    }
+    for (Bucket bucket : buckets) {
+      cache
+          .loadDueBucket(bucket, throughMs)
+          .getWindow()
+          .visitUnroutedTimers(throughMs, maxCount, visitor);
+    }
+    return true;
+  }
+
+  private boolean tryLoadBuckets(List<Bucket> buckets, long throughMs) {
+    boolean areAllLoaded = true;
+    for (Bucket bucket : buckets) {
+      areAllLoaded &= cache.loadDueBucket(bucket, throughMs).tryCatchUp();
+    }
+    return areAllLoaded;
   }
 
   /** Returns whether firing at {@code nowMs} would delete the history of a drained bucket. */

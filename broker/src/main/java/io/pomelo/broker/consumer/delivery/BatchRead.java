@@ -3,16 +3,22 @@ package io.pomelo.broker.consumer.delivery;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.core.RecordIds;
+import io.pomelo.broker.queue.RemoteHistory;
 import io.pomelo.protocol.RecoveryEvent;
+import io.pomelo.protocol.history.HistorySource;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.record.RecordOrigin;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +37,7 @@ final class BatchRead implements QueueCursor.EntryVisitor {
     void onLoaded(BatchRead read);
 
     /** Reports that an index entry or record is unreadable. No cursor has moved. */
-    void onFailed(BatchRead read, String message);
+    void onFailed(BatchRead read, IOException failure);
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchRead.class);
@@ -40,6 +46,7 @@ final class BatchRead implements QueueCursor.EntryVisitor {
   private static final int GAP = 0;
 
   private final RecordReader recordReader;
+  private final RemoteHistory remoteHistory;
   private final RecordIds recordIds;
   private final LogReadAhead readAhead;
   private final int maxBytes;
@@ -55,6 +62,9 @@ final class BatchRead implements QueueCursor.EntryVisitor {
   /** One for each item that is a record. */
   private final IntArrayList checksums = new IntArrayList();
 
+  /** The holder of all selected records, which are then of one cursor, or null if they are here. */
+  private @Nullable HistorySource remoteSource;
+
   private int recordCount;
   private int recordBytes;
   private int refusedRecordBytes;
@@ -65,12 +75,14 @@ final class BatchRead implements QueueCursor.EntryVisitor {
   /** {@code onReleased} receives the number of records that were written to a frame. */
   BatchRead(
       RecordReader recordReader,
+      RemoteHistory remoteHistory,
       RecordIds recordIds,
       LogReadAhead readAhead,
       int maxBytes,
       int maxRecordBytes,
       IntConsumer onReleased) {
     this.recordReader = recordReader;
+    this.remoteHistory = remoteHistory;
     this.recordIds = recordIds;
     this.readAhead = readAhead;
     this.maxBytes = Math.clamp(maxBytes, 1, MAX_BYTES);
@@ -113,6 +125,7 @@ final class BatchRead implements QueueCursor.EntryVisitor {
       long startOffset,
       long endOffset,
       long expiredPosition) {
+    remoteSource = entries.findRemoteSource();
     long nextOffset = cursor.scanEntries(entries, startOffset, endOffset, expiredPosition, this);
     scannedEntryCount += nextOffset - startOffset;
     while (cursors.size() < sizes.size()) {
@@ -131,7 +144,9 @@ final class BatchRead implements QueueCursor.EntryVisitor {
       refusedRecordBytes = size;
       return false;
     }
-    readAhead.countAccess(position, visiblePosition > position);
+    if (remoteSource == null) {
+      readAhead.countAccess(position, visiblePosition > position);
+    }
     addItem(offset, position, size);
     checksums.addInt(checksum);
     recordCount++;
@@ -146,19 +161,7 @@ final class BatchRead implements QueueCursor.EntryVisitor {
 
   /** Reads the selected records. {@code listener} is called after this call has returned. */
   void loadRecords(Listener listener) {
-    long[] recordPositions = new long[recordCount];
-    int[] recordSizes = new int[recordCount];
-    for (int item = 0, count = 0; count < recordCount; item++) {
-      if (sizes.getInt(item) != GAP) {
-        recordPositions[count] = positions.getLong(item);
-        recordSizes[count++] = sizes.getInt(item);
-      }
-    }
-    recordReader.readRecords(
-        recordPositions,
-        recordSizes,
-        checksums.toIntArray(),
-        recordCount,
+    ReadCallback callback =
         new ReadCallback() {
           @Override
           public void onRead(ByteBuf content) {
@@ -168,9 +171,28 @@ final class BatchRead implements QueueCursor.EntryVisitor {
 
           @Override
           public void onFailure(IOException failure) {
-            listener.onFailed(BatchRead.this, reportFailure(failure));
+            listener.onFailed(BatchRead.this, failure);
           }
-        });
+        };
+    long[] recordPositions = new long[recordCount];
+    int[] recordSizes = new int[recordCount];
+    List<Long> remoteOffsets = new ArrayList<>();
+    for (int item = 0, count = 0; count < recordCount; item++) {
+      if (sizes.getInt(item) != GAP) {
+        recordPositions[count] = positions.getLong(item);
+        recordSizes[count++] = sizes.getInt(item);
+        if (remoteSource != null) {
+          remoteOffsets.add(offsets.getLong(item));
+        }
+      }
+    }
+    if (remoteSource == null || recordCount == 0) {
+      recordReader.readRecords(
+          recordPositions, recordSizes, checksums.toIntArray(), recordCount, callback);
+    } else {
+      remoteHistory.readRecords(
+          remoteSource, remoteOffsets, cursors.getFirst().getQueueId(), callback);
+    }
   }
 
   /** Adds the entries of the open cursors, advances them, and returns the bytes of the records. */
@@ -180,15 +202,19 @@ final class BatchRead implements QueueCursor.EntryVisitor {
     writtenRecordCount = recordCount;
     for (int item = 0; item < sizes.size(); item++) {
       QueueCursor cursor = cursors.get(item);
-      int size = sizes.getInt(item);
+      // A remote record has gained its origin.
+      int size = sizes.getInt(item) == GAP ? GAP : MessageRecord.getSize(records, index);
       if (cursor.isClosed()) {
         writtenRecordCount -= size == GAP ? 0 : 1;
       } else if (size == GAP) {
         frame.addGap(cursor.getQueueId(), offsets.getLong(item), positions.getLong(item));
         cursor.setOffset(positions.getLong(item));
       } else {
-        frame.addRecord(
-            offsets.getLong(item), recordIds.toId(positions.getLong(item)), records, index, size);
+        long recordId =
+            remoteSource == null
+                ? recordIds.toId(positions.getLong(item))
+                : Objects.requireNonNull(RecordOrigin.findOrigin(records, index)).recordId();
+        frame.addRecord(cursor.getQueueId(), offsets.getLong(item), recordId, records, index, size);
         cursor.setOffset(offsets.getLong(item) + 1);
         writtenBytes += size;
       }

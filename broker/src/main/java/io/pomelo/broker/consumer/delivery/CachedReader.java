@@ -43,6 +43,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
 
   // The state of the current call.
   private @Nullable StreamOutput output;
+  private int entriesQueueId;
   private long remainingBytes;
   private boolean hasMissedCache;
   private int maxRecordBytes;
@@ -77,6 +78,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
       return Outcome.CACHE_MISS;
     }
     output = target;
+    entriesQueueId = queueId;
     remainingBytes =
         Math.min(
             target.getCreditBytes(),
@@ -113,7 +115,9 @@ final class CachedReader implements QueueCursor.EntryVisitor {
     if (remainingBytes <= 0 || refusedRecordBytes > 0) {
       return false;
     }
-    hasMissedCache = !addRecord(offset, position, size, checksum, Objects.requireNonNull(output));
+    hasMissedCache =
+        !addRecord(
+            entriesQueueId, offset, position, size, checksum, Objects.requireNonNull(output));
     if (!hasMissedCache) {
       remainingBytes -= size;
       processedBytes += size + RECORD_OVERHEAD_BYTES;
@@ -122,14 +126,15 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   }
 
   /** Adds a record that has just been published, and returns false if it is not in memory. */
-  boolean addNewRecord(long offset, long position, int size, int checksum, StreamOutput target) {
-    boolean isAdded = addRecord(offset, position, size, checksum, target);
+  boolean addNewRecord(
+      int queueId, long offset, long position, int size, int checksum, StreamOutput target) {
+    boolean isAdded = addRecord(queueId, offset, position, size, checksum, target);
     copiedRecordCount += isAdded ? 1 : 0;
     return isAdded;
   }
 
   private boolean addRecord(
-      long offset, long position, int size, int checksum, StreamOutput target) {
+      int queueId, long offset, long position, int size, int checksum, StreamOutput target) {
     CachedRange range =
         queueTable.getRelocations().containsRecord(position)
             ? null
@@ -141,7 +146,12 @@ final class CachedReader implements QueueCursor.EntryVisitor {
     target
         .reserveFrame()
         .addRecord(
-            offset, recordIds.toId(position), range.buffer(), range.getIndex(position), size);
+            queueId,
+            offset,
+            recordIds.toId(position),
+            range.buffer(),
+            range.getIndex(position),
+            size);
     target.consumeCredit(size);
     return true;
   }

@@ -20,6 +20,7 @@ final class ColdReader {
   /** For timers and late commits, which must not wait for the older messages of other queues. */
   private final ReadPipeline recent;
 
+  private final RemoteReader remote;
   private final IndexEntries nextEntry = new IndexEntries(1);
 
   ColdReader(
@@ -30,10 +31,15 @@ final class ColdReader {
     this.indexStore = indexStore;
     this.readScheduler = readScheduler;
     backlog = new ReadPipeline(stream, output, readScheduler);
+    remote = new RemoteReader(stream, output, readScheduler);
     recent = new ReadPipeline(stream, output, readScheduler);
   }
 
   void addCursor(StreamCursor cursor) {
+    if (indexStore.getLayout(cursor.getQueueId()).isRemote(cursor.getOffset())) {
+      remote.addCursor(cursor);
+      return;
+    }
     boolean isRecent =
         indexStore.readCached(cursor.getQueueId(), cursor.getOffset(), 1, nextEntry)
             && nextEntry.getVisiblePosition(0)
@@ -43,9 +49,12 @@ final class ColdReader {
   }
 
   int getWaitingCursorCount() {
-    return recent.getMerge().getCursorCount() + backlog.getMerge().getCursorCount();
+    return recent.getMerge().getCursorCount()
+        + backlog.getMerge().getCursorCount()
+        + remote.getCursorCount();
   }
 
+  /** Omits remote prefixes, whose delay is no reason to admit fewer sends. */
   @Nullable BacklogHead findHead() {
     return BacklogHead.selectOlder(recent.findHead(), backlog.findHead());
   }
@@ -53,10 +62,16 @@ final class ColdReader {
   void removeClosedCursors() {
     recent.getMerge().removeClosedCursors();
     backlog.getMerge().removeClosedCursors();
+    remote.removeClosedCursors();
+  }
+
+  void retryRemoteReads() {
+    remote.submitReads();
   }
 
   void submitReads() {
     recent.submitReads();
     backlog.submitReads();
+    remote.submitReads();
   }
 }

@@ -125,6 +125,15 @@ final class DeliveryStream {
     }
   }
 
+  boolean hasQueue(int queueId) {
+    return cursorsByQueueId.containsKey(queueId);
+  }
+
+  /** Must be called periodically, because an unavailable source causes no event. */
+  void retryRemoteReads() {
+    coldReader.retryRemoteReads();
+  }
+
   boolean acceptsNewRecord(int size) {
     return size <= Math.min(newRecordBytes, table.getNewRecordBytes())
         && output.getCreditBytes() > 0;

@@ -2,6 +2,7 @@ package io.pomelo.broker.consumer.delivery;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.consumer.DeliveryEntries;
+import io.pomelo.protocol.record.MessageRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,10 +12,9 @@ import java.util.List;
  * retained until {@link #release}, so that another thread can do the copying.
  */
 final class EntryList {
-  // A record is its offset, its id, and its source, size and index in one word. A gap is the
-  // complement
-  // of its start offset, its end offset and its queue id.
-  private static final int WORDS_PER_ENTRY = 3;
+  // A record is its offset, its id, its source, size and index in one word, and its queue id. A gap
+  // is the complement of its start offset, its end offset, an unused word and its queue id.
+  private static final int WORDS_PER_ENTRY = 4;
 
   /** Set in the third word if the record is in the source that follows the previous record's. */
   private static final long NEXT_SOURCE_FLAG = Long.MIN_VALUE;
@@ -28,18 +28,27 @@ final class EntryList {
     return encodedSize;
   }
 
-  void addRecord(long offset, long recordId, ByteBuf source, int index, int size) {
+  /** The encoded record names {@code queueId}, although the stored one may name an ancestor. */
+  void addRecord(int queueId, long offset, long recordId, ByteBuf source, int index, int size) {
     long location = (long) size << Integer.SIZE | index;
     if (!isLastSource(source)) {
       sources.add(source.retain());
       location |= NEXT_SOURCE_FLAG;
     }
-    addEntry(offset, recordId, location);
+    addEntry(offset, recordId, location, queueId);
     encodedSize += DeliveryEntries.RECORD_PREFIX_SIZE + size;
   }
 
   void addGap(int queueId, long startOffset, long endOffset) {
-    addEntry(~startOffset, endOffset, queueId);
+    int last = wordCount - WORDS_PER_ENTRY;
+    if (last >= 0
+        && words[last] < 0
+        && words[last + 1] == startOffset
+        && words[last + 3] == queueId) {
+      words[last + 1] = endOffset;
+      return;
+    }
+    addEntry(~startOffset, endOffset, 0, queueId);
     encodedSize += DeliveryEntries.GAP_SIZE;
   }
 
@@ -47,17 +56,22 @@ final class EntryList {
     target.ensureWritable(encodedSize);
     int sourceIndex = -1;
     for (int i = 0; i < wordCount; i += WORDS_PER_ENTRY) {
+      int queueId = (int) words[i + 3];
       if (words[i] < 0) {
-        DeliveryEntries.writeGap(target, (int) words[i + 2], ~words[i], words[i + 1]);
+        DeliveryEntries.writeGap(target, queueId, ~words[i], words[i + 1]);
         continue;
       }
       long location = words[i + 2];
       sourceIndex += (location & NEXT_SOURCE_FLAG) == 0 ? 0 : 1;
       DeliveryEntries.writeRecordPrefix(target, words[i], words[i + 1]);
+      int recordIndex = target.writerIndex();
       target.writeBytes(
           sources.get(sourceIndex),
           (int) location,
           (int) ((location & ~NEXT_SOURCE_FLAG) >>> Integer.SIZE));
+      if (MessageRecord.getQueueId(target, recordIndex) != queueId) {
+        MessageRecord.setQueueId(target, recordIndex, queueId);
+      }
     }
   }
 
@@ -74,13 +88,14 @@ final class EntryList {
     return !sources.isEmpty() && sources.getLast() == source;
   }
 
-  private void addEntry(long first, long second, long third) {
+  private void addEntry(long first, long second, long third, int queueId) {
     if (wordCount == words.length) {
       words = Arrays.copyOf(words, 2 * wordCount);
     }
     words[wordCount] = first;
     words[wordCount + 1] = second;
     words[wordCount + 2] = third;
+    words[wordCount + 3] = queueId;
     wordCount += WORDS_PER_ENTRY;
   }
 }

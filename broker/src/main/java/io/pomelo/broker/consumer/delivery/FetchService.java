@@ -19,12 +19,14 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.index.KeyFilter;
 import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.index.RemoteIndex;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Serves FETCH and DESCRIBE_QUEUES, which keep no state between requests. */
 public final class FetchService {
@@ -151,66 +153,43 @@ public final class FetchService {
         groups.getWatermark(consumerGroup, queueId));
   }
 
-  private final class PendingFetch implements BatchRead.Listener {
+  private final class PendingFetch extends CursorRead {
     private final Request request;
-    private final QueueCursor cursor;
-    private final int entryCount;
-    private final int maxBytes;
+    private final int queueId;
+    private final @Nullable KeyFilter filter;
 
     PendingFetch(Request request, QueueCursor cursor, int entryCount, int maxBytes) {
+      super(readScheduler, request.connection(), cursor, entryCount, maxBytes);
       this.request = request;
-      this.cursor = cursor;
-      this.entryCount = entryCount;
-      this.maxBytes = maxBytes;
-    }
-
-    void submitRead(int firstRecordBytes) {
-      readScheduler.submitRead(request.connection(), maxBytes, firstRecordBytes, this::startRead);
-    }
-
-    private void startRead(BatchRead read) {
-      indexStore.readEntries(
-          cursor.getQueueId(),
-          cursor.getOffset(),
-          entryCount,
-          new QueueIndexStore.ReadCallback() {
-            @Override
-            public void onEntries(IndexEntries entries) {
-              read.selectEntries(
-                  cursor,
-                  entries,
-                  cursor.getOffset(),
-                  entries.getEndOffset(),
-                  queueTable.getExpiredPosition(cursor.getQueueId()));
-              if (read.getRecordBytes() == 0
-                  && read.getRefusedRecordBytes() > 0
-                  && request.connection().isOpen()) {
-                read.release();
-                submitRead(read.getRefusedRecordBytes());
-              } else {
-                read.loadRecords(PendingFetch.this);
-              }
-            }
-
-            @Override
-            public void onFailure(IOException failure) {
-              onFailed(read, BatchRead.reportFailure(failure));
-            }
-          });
+      queueId = cursor.getQueueId();
+      filter = indexStore.getLayout(queueId).filter();
     }
 
     @Override
     public void onLoaded(BatchRead read) {
       decrementPendingCount();
-      request.sendResponse(read::encodeEntries);
+      // The sender would take the gaps of a narrower or removed queue for those of the one it
+      // knows.
+      if (queueTable.findTopic(queueId) != null
+          && Objects.equals(filter, indexStore.getLayout(queueId).filter())) {
+        request.sendResponse(read::encodeEntries);
+      } else {
+        request.sendError(
+            ErrorCode.REPLICA_UNAVAILABLE,
+            "queue " + queueId + " was split or removed during the fetch");
+      }
       read.release();
     }
 
     @Override
-    public void onFailed(BatchRead read, String message) {
+    public void onFailed(BatchRead read, IOException failure) {
       read.release();
       decrementPendingCount();
-      request.sendError(ErrorCode.STORAGE_FAILURE, message);
+      if (failure instanceof RemoteIndex.UnavailableException) {
+        request.sendError(ErrorCode.REPLICA_UNAVAILABLE, String.valueOf(failure.getMessage()));
+      } else {
+        request.sendError(ErrorCode.STORAGE_FAILURE, BatchRead.reportFailure(failure));
+      }
     }
 
     private void decrementPendingCount() {

@@ -3,6 +3,7 @@ package io.pomelo.broker.consumer.delivery;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.index.RemoteIndex;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -92,7 +93,7 @@ final class IndexMerge {
 
   /**
    * Fills {@code read} with the oldest entries. Returns the cursors that this brings to the end of
-   * their queues, and removes them.
+   * their queues or to a remote prefix, and removes them.
    */
   List<StreamCursor> fillRead(BatchRead read) {
     List<StreamCursor> finishedCursors = new ArrayList<>();
@@ -109,7 +110,8 @@ final class IndexMerge {
         selectRun(source, read);
       }
       if (source.cursor.isClosed()
-          || source.nextOffset >= indexStore.getEndOffset(source.cursor.getQueueId())) {
+          || source.nextOffset >= indexStore.getEndOffset(source.cursor.getQueueId())
+          || indexStore.getLayout(source.cursor.getQueueId()).isRemote(source.nextOffset)) {
         readScheduler.addMergedCursors(-1);
         finishedCursors.add(source.cursor);
       } else if (source.nextOffset < Objects.requireNonNull(source.entries).getEndOffset()) {
@@ -188,6 +190,9 @@ final class IndexMerge {
             public void onEntries(IndexEntries entries) {
               if (source.cursor.isClosed()) {
                 readScheduler.addMergedCursors(-1);
+              } else if (entries.findRemoteSource() != null) {
+                // The entries before the remote prefix have expired during the read.
+                enqueueSource(source, createEmptyEntries(source));
               } else {
                 enqueueSource(source, entries);
               }
@@ -196,12 +201,22 @@ final class IndexMerge {
 
             @Override
             public void onFailure(IOException failure) {
-              readScheduler.addMergedCursors(-1);
-              stream.onReadFailed(List.of(source.cursor), BatchRead.reportFailure(failure));
+              if (failure instanceof RemoteIndex.UnavailableException) {
+                enqueueSource(source, createEmptyEntries(source));
+              } else {
+                readScheduler.addMergedCursors(-1);
+                stream.onReadFailed(List.of(source.cursor), BatchRead.reportFailure(failure));
+              }
               finishIndexRead();
             }
           });
     }
+  }
+
+  private static IndexEntries createEmptyEntries(Source source) {
+    IndexEntries entries = new IndexEntries(0);
+    entries.reset(source.nextOffset);
+    return entries;
   }
 
   private void finishIndexRead() {

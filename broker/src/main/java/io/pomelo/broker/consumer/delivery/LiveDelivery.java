@@ -23,7 +23,12 @@ final class LiveDelivery {
     }
     for (int index = 0; StreamRoute.getSlot(route, index) != StreamSlots.NO_SLOT; index++) {
       if (!tryAddRecord(
-          slots.getStream(StreamRoute.getSlot(route, index)), offset, position, size, checksum)) {
+          slots.getStream(StreamRoute.getSlot(route, index)),
+          queueId,
+          offset,
+          position,
+          size,
+          checksum)) {
         removeRoute(queueId, offset, index);
         deliverToCursors(queueId, offset, position, size, checksum, tagHash);
         return;
@@ -52,7 +57,7 @@ final class LiveDelivery {
       } else if (!cursor.isScheduled
           && cursor.getOffset() == offset
           && cursor.matchesTag(tagHash)
-          && tryAddRecord(stream, offset, position, size, checksum)) {
+          && tryAddRecord(stream, queueId, offset, position, size, checksum)) {
         cursor.setOffset(offset + 1);
         servedCount++;
       } else if (cursor.getOffset() <= offset) {
@@ -65,9 +70,10 @@ final class LiveDelivery {
   }
 
   private boolean tryAddRecord(
-      DeliveryStream stream, long offset, long position, int size, int checksum) {
+      DeliveryStream stream, int queueId, long offset, long position, int size, int checksum) {
     if (!stream.acceptsNewRecord(size)
-        || !cachedReader.addNewRecord(offset, position, size, checksum, stream.getOutput())) {
+        || !cachedReader.addNewRecord(
+            queueId, offset, position, size, checksum, stream.getOutput())) {
       return false;
     }
     stream.recordNewRecord(size);

@@ -106,7 +106,8 @@ sealed class QueueCursor permits StreamCursor {
   }
 
   private boolean matchesFilter(IndexEntries entries, int index) {
-    return matchesTag(entries.getTagHash(index))
+    return entries.isPresent(index)
+        && matchesTag(entries.getTagHash(index))
         && (keyHash == KeyHash.NO_KEY || (int) keyHash == entries.getLowKeyHash(index));
   }
 

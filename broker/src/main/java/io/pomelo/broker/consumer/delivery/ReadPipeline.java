@@ -1,5 +1,6 @@
 package io.pomelo.broker.consumer.delivery;
 
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ final class ReadPipeline {
           output.getConnection(),
           (int) Math.min(availableBytes, MAX_READ_BYTES),
           refusedRecordBytes,
+          /* isRemote= */ false,
           this::startRead);
     }
   }
@@ -86,8 +88,8 @@ final class ReadPipeline {
     }
 
     @Override
-    public void onFailed(BatchRead failed, String message) {
-      failureMessage = message;
+    public void onFailed(BatchRead failed, IOException failure) {
+      failureMessage = BatchRead.reportFailure(failure);
       completeRead();
     }
 

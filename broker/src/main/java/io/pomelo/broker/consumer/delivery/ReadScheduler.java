@@ -35,7 +35,8 @@ public final class ReadScheduler {
    */
   private static final int ENTRY_BUDGET_DIVISOR = 8;
 
-  private record WaitingRead(int maxBytes, int firstRecordBytes, Consumer<BatchRead> onStart) {}
+  private record WaitingRead(
+      int maxBytes, int firstRecordBytes, boolean isRemote, Consumer<BatchRead> onStart) {}
 
   private final QueueTable queueTable;
   private final BrokerContext context;
@@ -46,6 +47,7 @@ public final class ReadScheduler {
   private final LinkedHashMap<ClientConnection, ArrayDeque<WaitingRead>> waitingReads =
       new LinkedHashMap<>();
   private int runningCount;
+  private int runningRemoteCount;
   private long writtenRecordCount;
   private long mergedCursorCount;
   private long lastStartNanos;
@@ -90,17 +92,19 @@ public final class ReadScheduler {
       }
       if (read != null) {
         runningCount++;
+        runningRemoteCount += read.isRemote() ? 1 : 0;
         lastStartNanos = nowNanos;
         int maxBytes = ClientConnection.limitFrameBytes(read.maxBytes(), maxRecordBytes);
         read.onStart()
             .accept(
                 new BatchRead(
                     recordReader,
+                    queueTable.getRemoteHistory(),
                     context.recordIds(),
                     readAhead,
                     maxBytes,
                     maxRecordBytes,
-                    this::onReadReleased));
+                    recordCount -> onReadReleased(read, recordCount)));
         context.requestPoll();
         return;
       }
@@ -108,10 +112,12 @@ public final class ReadScheduler {
     }
   }
 
-  private static @Nullable WaitingRead takeRead(ArrayDeque<WaitingRead> reads, int maxRecordBytes) {
+  /** A read from another group can wait for seconds, so those leave half of the slots free. */
+  private @Nullable WaitingRead takeRead(ArrayDeque<WaitingRead> reads, int maxRecordBytes) {
     for (Iterator<WaitingRead> iterator = reads.iterator(); iterator.hasNext(); ) {
       WaitingRead read = iterator.next();
-      if (read.firstRecordBytes() <= maxRecordBytes) {
+      if (read.firstRecordBytes() <= maxRecordBytes
+          && (!read.isRemote() || runningRemoteCount < maxRunningCount / 2)) {
         iterator.remove();
         return read;
       }
@@ -132,14 +138,16 @@ public final class ReadScheduler {
       ClientConnection connection,
       int maxBytes,
       int firstRecordBytes,
+      boolean isRemote,
       Consumer<BatchRead> onStart) {
     waitingReads
         .computeIfAbsent(connection, _ -> new ArrayDeque<>())
-        .add(new WaitingRead(maxBytes, firstRecordBytes, onStart));
+        .add(new WaitingRead(maxBytes, firstRecordBytes, isRemote, onStart));
   }
 
-  private void onReadReleased(int recordCount) {
+  private void onReadReleased(WaitingRead read, int recordCount) {
     runningCount--;
+    runningRemoteCount -= read.isRemote() ? 1 : 0;
     writtenRecordCount += recordCount;
   }
 

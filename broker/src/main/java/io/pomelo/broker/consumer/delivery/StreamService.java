@@ -78,6 +78,7 @@ public final class StreamService implements AssignmentListener {
     unappliedAssignments = new UnappliedAssignments(context.clock());
     lastCheckNanos = context.clock().getMonotonicNanos();
     groups.addListener(this);
+    queueTable.addNarrowingListener(this::closeReaderStreams);
     context
         .dispatcher()
         .registerRequestHandler(FrameType.OPEN_STREAM, OpenStreamRequest::decode, this::handleOpen);
@@ -105,6 +106,15 @@ public final class StreamService implements AssignmentListener {
   public void onTopicDeleted(TopicMetadata topic) {
     for (DeliveryStream stream : listReaderStreams()) {
       topic.listQueues(context.groupId()).forEach(queue -> stream.removeQueue(queue.queueId()));
+    }
+  }
+
+  /** A reader has no assignment whose end would tell it that the queue has lost keys. */
+  private void closeReaderStreams(int queueId) {
+    for (DeliveryStream stream : listReaderStreams()) {
+      if (stream.hasQueue(queueId)) {
+        stream.fail(ErrorCode.REPLICA_UNAVAILABLE, "queue " + queueId + " was split or moved");
+      }
     }
   }
 
@@ -166,6 +176,7 @@ public final class StreamService implements AssignmentListener {
     String reason = health.findUnavailabilityReason();
     if (reason == null) {
       streams.listStreams().forEach(stream -> stream.getOutput().sendKeepAliveIfIdle());
+      streams.listStreams().forEach(DeliveryStream::retryRemoteReads);
     } else {
       closeStreams(reason);
     }

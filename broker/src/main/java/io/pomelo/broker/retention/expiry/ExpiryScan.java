@@ -8,6 +8,7 @@ import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.index.PrefixScale;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.io.IOException;
 import java.util.BitSet;
@@ -133,7 +134,8 @@ final class ExpiryScan {
       if (topic != null
           && matchesByTopicId.computeIfAbsent(
               topic.topicId(), _ -> mayHaveUnknownSubscription.test(topic))) {
-        positions[row] = dropsBacklog(topic) ? Math.min(positions[row], getTopicCutoff(topic)) : 0;
+        positions[row] =
+            dropsBacklog(topic) ? Math.min(positions[row], getTopicCutoff(queueId, topic)) : 0;
         if (positions[row] <= queues.getExpiredPosition(queueId)) {
           advancingRows.clear(row);
         }
@@ -142,7 +144,7 @@ final class ExpiryScan {
   }
 
   private void scanQueue(int queueId, TopicMetadata topic) {
-    long cutoff = Math.max(getTopicCutoff(topic), reclaimCutoffs.getCutoff(queueId));
+    long cutoff = Math.max(getTopicCutoff(queueId, topic), reclaimCutoffs.getCutoff(queueId));
     if (!queues.hasRetainedMessages(queueId) || cutoff <= queues.getExpiredPosition(queueId)) {
       // An empty queue advances too, or its next message would retain the log from long ago.
       positions[QueueIds.getRow(queueId)] = cutoff;
@@ -167,9 +169,12 @@ final class ExpiryScan {
     if (offset < 0) {
       return;
     }
+    PrefixScale prefix = indexStore.getLayout(queueId).prefix();
     if (offset >= indexStore.getEndOffset(queueId)) {
       acknowledgedPositions[row] = queues.getLastVisiblePosition(queueId) + 1;
       raisePosition(queueId, cutoff);
+    } else if (prefix != null && offset >= prefix.startOffset() && offset < prefix.endOffset()) {
+      raisePosition(queueId, Math.min(cutoff, prefix.toPosition(offset)));
     } else if (indexStore.readCached(queueId, offset, 1, entries)) {
       raisePositionUpTo(queueId, cutoff, entries);
     } else {
@@ -233,8 +238,8 @@ final class ExpiryScan {
     return topic.config().backlogPolicy() == BacklogPolicy.DROP;
   }
 
-  private long getTopicCutoff(TopicMetadata topic) {
-    return Math.max(getAgeCutoff(topic.config().retentionMs()), getSizeCutoff(topic));
+  private long getTopicCutoff(int queueId, TopicMetadata topic) {
+    return Math.max(getAgeCutoff(queueId, topic.config().retentionMs()), getSizeCutoff(topic));
   }
 
   private long getSizeCutoff(TopicMetadata topic) {
@@ -250,8 +255,14 @@ final class ExpiryScan {
     long retentionMs = topic.config().retentionMs();
     long releaseAgeMs = consumers.getHoldMonitor().getReleaseAgeMs(topic, queueId);
     return Math.max(
-        releaseAgeMs > retentionMs ? getAgeCutoff(retentionMs) : 0,
+        releaseAgeMs > retentionMs ? getAgeCutoff(queueId, retentionMs) : 0,
         releaseAgeMs > QuotaPolicy.RELEASE_GRACE_MS ? sizeCutoffs.all().get(topic.topicId()) : 0);
+  }
+
+  private long getAgeCutoff(int queueId, long retentionMs) {
+    long timeMs = ageCorrection.toTimestampMs(nowMs - retentionMs);
+    return Math.max(
+        getAgeCutoff(retentionMs), queues.getPrefixCutoffs().findCutoff(queueId, timeMs));
   }
 
   private long getAgeCutoff(long retentionMs) {

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.storage.compaction.ScanStatus;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.index.IndexCursor;
@@ -45,13 +46,17 @@ public final class QueueMeter implements IndexWalk {
    */
   private record Mark(long offset, long precedingBytes, long visiblePosition) {}
 
-  /** The first mark is at the first unexpired entry from {@code minOffset} on. */
-  private record MeasuredQueue(long minOffset, long minPosition, Deque<Mark> marks) {
+  /**
+   * The first mark is at the first unexpired entry from {@code minOffset} on.
+   *
+   * @param revision of the queue's layout; the marks are invalid in another one
+   */
+  private record MeasuredQueue(int revision, long minOffset, long minPosition, Deque<Mark> marks) {
     private static final Mark ZERO_MARK = new Mark(0, 0, 0);
 
     /** Stores differences. As objects, even two marks would exceed a queue's share of memory. */
     byte[] encodeMarks(ByteBuf buffer) {
-      Wire.writeVarLong(buffer.clear(), minOffset);
+      Wire.writeVarLong(buffer.clear().writeInt(revision), minOffset);
       Wire.writeVarLong(buffer, minPosition);
       Mark previous = ZERO_MARK;
       for (Mark mark : marks) {
@@ -65,7 +70,11 @@ public final class QueueMeter implements IndexWalk {
 
     static MeasuredQueue decodeMarks(ByteBuf source) {
       MeasuredQueue queue =
-          new MeasuredQueue(Wire.readVarLong(source), Wire.readVarLong(source), new ArrayDeque<>());
+          new MeasuredQueue(
+              source.readInt(),
+              Wire.readVarLong(source),
+              Wire.readVarLong(source),
+              new ArrayDeque<>());
       for (Mark mark = ZERO_MARK; source.isReadable(); queue.marks().add(mark)) {
         mark =
             new Mark(
@@ -87,6 +96,7 @@ public final class QueueMeter implements IndexWalk {
   private final List<Mark> newMarks = new ArrayList<>();
   private Deque<Mark> marks = new ArrayDeque<>();
   private int queueId;
+  private int revision;
   private long minOffset;
   private long startPosition;
   private long markDistance;
@@ -122,6 +132,10 @@ public final class QueueMeter implements IndexWalk {
     }
     MeasuredQueue previous =
         encoded == null ? null : MeasuredQueue.decodeMarks(markBuffer.clear().writeBytes(encoded));
+    revision = queues.getIndexStore().getLayout(queueId).computeRevision(minOffset);
+    if (previous != null && previous.revision() != revision) {
+      previous = null;
+    }
     this.queueId = queueId;
     this.minOffset = minOffset;
     startPosition = Math.max(minPosition, queues.getExpiredPosition(queueId));
@@ -187,7 +201,12 @@ public final class QueueMeter implements IndexWalk {
 
   /** Returns the count of messages that the completed measurement includes. */
   long getMeasuredCount() {
-    return queues.getIndexStore().getEndOffset(queueId) - getFirstOffset();
+    long endOffset = queues.getIndexStore().getEndOffset(queueId);
+    return queues.getCounter().isDense(queueId, getFirstOffset())
+        ? endOffset - getFirstOffset()
+        : queues
+            .getCounter()
+            .estimateCount(queueId, List.of(new OffsetRange(getFirstOffset(), endOffset)));
   }
 
   /**
@@ -225,7 +244,8 @@ public final class QueueMeter implements IndexWalk {
             MIN_QUEUE_MARK_COUNT,
             MAX_QUEUE_MARK_COUNT));
     measuredQueues.put(
-        queueId, new MeasuredQueue(minOffset, startPosition, marks).encodeMarks(markBuffer));
+        queueId,
+        new MeasuredQueue(revision, minOffset, startPosition, marks).encodeMarks(markBuffer));
   }
 
   /** Keeps both ends, and between them marks whose distances from the first grow geometrically. */

@@ -1,0 +1,177 @@
+package io.pomelo.broker.history;
+
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.CommandType;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.history.MessagePage;
+import io.pomelo.storage.index.IndexPart;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies the remote prefixes into this group's log, oldest message first, for one term of the
+ * leader. It is background work: it has a rate limit, and yields to everything else.
+ */
+final class HistoryCopier {
+  static final int MAX_BYTES_PER_SECOND = 32 << 20;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(HistoryCopier.class);
+  private static final int LANE_COUNT = 4;
+
+  /** A larger command would delay the sends behind it. */
+  private static final int PAGE_BYTES = 256 << 10;
+
+  /** The cost of an offset without a message: its index entry. */
+  private static final int OFFSET_BYTES = 40;
+
+  private static final long RETRY_INTERVAL_MS = 500;
+  private static final long MAX_APPLY_LAG_BYTES = 4 << 20;
+
+  private final BrokerContext context;
+  private final QueueTable queues;
+  private final PageReader reader;
+  private final BooleanSupplier isPaused;
+  private final List<Lane> lanes = new ArrayList<>();
+  private int lastQueueId = QueueTable.NO_QUEUE;
+  private long nextReadNanos;
+  private boolean isClosed;
+
+  /** While {@code isPaused}, the copier only looks for history that its source has lost. */
+  HistoryCopier(
+      BrokerContext context, QueueTable queues, PageReader reader, BooleanSupplier isPaused) {
+    this.context = context;
+    this.queues = queues;
+    this.reader = reader;
+    this.isPaused = isPaused;
+    nextReadNanos = context.clock().getMonotonicNanos();
+    for (int count = 0; count < LANE_COUNT; count++) {
+      lanes.add(new Lane());
+    }
+  }
+
+  void poll() {
+    if (!queues.getIndexStore().listRemoteQueueIds().isEmpty()) {
+      lanes.forEach(Lane::poll);
+    }
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  /** Takes the queues in turn, so that an unavailable source delays no other. */
+  private int selectQueue() {
+    // Given-up queues have negative ids. Their owners copy through them.
+    NavigableSet<Integer> queueIds = queues.getIndexStore().listRemoteQueueIds().tailSet(0, true);
+    for (NavigableSet<Integer> candidates :
+        List.of(queueIds.tailSet(Math.max(0, lastQueueId + 1), true), queueIds)) {
+      for (int queueId : candidates) {
+        if (queues.findTopic(queueId) != null
+            && lanes.stream().noneMatch(lane -> lane.queueId == queueId)) {
+          lastQueueId = queueId;
+          return queueId;
+        }
+      }
+    }
+    return QueueTable.NO_QUEUE;
+  }
+
+  /** Copies one queue, with one page in flight. */
+  private final class Lane {
+    private int queueId = QueueTable.NO_QUEUE;
+    private boolean isReading;
+    private long commandPosition;
+    private long retryAtMs = Long.MIN_VALUE;
+
+    void poll() {
+      if (isReading
+          || context.dispatcher().getCommandPosition() < commandPosition
+          || context.clock().getMonotonicMs() < retryAtMs
+          || context.clock().getMonotonicNanos() - nextReadNanos < 0
+          || context.log().getApplyLagBytes() > MAX_APPLY_LAG_BYTES) {
+        return;
+      }
+      if (queues.getIndexStore().getLayout(queueId).findRemotePart() == null) {
+        queueId = QueueTable.NO_QUEUE;
+        queueId = selectQueue();
+      }
+      IndexPart.Remote remote = queues.getIndexStore().getLayout(queueId).findRemotePart();
+      if (remote == null) {
+        pauseLane();
+      } else {
+        readPage(remote);
+      }
+    }
+
+    private void pauseLane() {
+      queueId = QueueTable.NO_QUEUE;
+      retryAtMs = context.clock().getMonotonicMs() + RETRY_INTERVAL_MS;
+    }
+
+    private void readPage(IndexPart.Remote remote) {
+      isReading = true;
+      reader.readPage(
+          queueId,
+          new OffsetRange(remote.startOffset(), remote.endOffset()),
+          queueId,
+          isPaused.getAsBoolean() ? 0 : PAGE_BYTES,
+          new PageReader.Callback() {
+            @Override
+            public void onPage(MessagePage page) {
+              proposePage(remote, page);
+            }
+
+            @Override
+            public void onFailure(IOException failure) {
+              long endOffset =
+                  failure instanceof HistoryLostException lost
+                      ? Math.clamp(lost.getEndOffset(), remote.startOffset(), remote.endOffset())
+                      : remote.startOffset();
+              proposePage(remote, MessagePage.ofMissingRange(remote.startOffset(), endOffset));
+              if (queueId != QueueTable.NO_QUEUE) {
+                LOGGER.warn(
+                    "The offsets {} to {} of queue id {} are lost: {}",
+                    remote.startOffset(),
+                    endOffset,
+                    queueId,
+                    failure.getMessage());
+              }
+            }
+          });
+    }
+
+    private void proposePage(IndexPart.Remote remote, MessagePage page) {
+      isReading = false;
+      IndexPart.Remote current = queues.getIndexStore().getLayout(queueId).findRemotePart();
+      if (isClosed
+          || !context.log().isLeader()
+          || current == null
+          || page.endOffset() <= current.startOffset()) {
+        pauseLane();
+        return;
+      }
+      long byteCount =
+          page.getByteCount() + (page.endOffset() - page.retainedOffset()) * OFFSET_BYTES;
+      long nowNanos = context.clock().getMonotonicNanos();
+      nextReadNanos =
+          (nextReadNanos - nowNanos > 0 ? nextReadNanos : nowNanos)
+              + byteCount * 1_000_000_000 / MAX_BYTES_PER_SECOND;
+      int targetQueueId = queueId;
+      commandPosition =
+          context
+              .proposer()
+              .proposeCommand(
+                  CommandType.IMPORT_HISTORY,
+                  target -> {
+                    remote.source().encode(target.writeInt(targetQueueId));
+                    page.encode(target);
+                  });
+    }
+  }
+}

@@ -1,0 +1,225 @@
+package io.pomelo.broker.history;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.CommandType;
+import io.pomelo.broker.queue.GivenUpQueues.GivenUpQueue;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.frame.ErrorResponse;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.history.HistoryId;
+import io.pomelo.protocol.history.ListNeededHistoryRequest;
+import io.pomelo.protocol.history.ListNeededHistoryRequest.NeededHistory;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.index.IndexPart;
+import io.pomelo.storage.index.PrefixScale;
+import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.index.ReadMode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Frees the history of the given-up queues. The source's leader asks each owner what it still
+ * reads. Once a move is published that only shrinks, so an outdated answer releases too little.
+ */
+final class HistoryRelease implements BrokerComponent {
+  private static final long INTERVAL_MS = 1000;
+
+  /** Each needs a read of the index. Queues that are released whole need none. */
+  private static final int MAX_PARTIAL_RELEASES = 256;
+
+  /** The entry at {@code offset} has {@code visiblePosition}. */
+  private record Release(HistoryId id, long offset, long visiblePosition) implements Encodable {
+    static Release decode(ByteBuf source) {
+      return new Release(
+          HistoryId.decode(source), Wire.readVarLong(source), Wire.readVarLong(source));
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      id.encode(target);
+      Wire.writeVarLong(target, offset);
+      Wire.writeVarLong(target, visiblePosition);
+    }
+  }
+
+  private final BrokerContext context;
+  private final QueueTable queues;
+  private final QueueIndexStore indexStore;
+  private final Set<Integer> busyGroupIds = new HashSet<>();
+  private long nextRoundMs = Long.MIN_VALUE;
+
+  HistoryRelease(BrokerContext context, QueueTable queues) {
+    this.context = context;
+    this.queues = queues;
+    indexStore = queues.getIndexStore();
+    context
+        .dispatcher()
+        .registerLeaderHandler(
+            FrameType.LIST_NEEDED_HISTORY, ListNeededHistoryRequest::decode, this::handleList);
+    context.dispatcher().registerCommandHandler(CommandType.RELEASE_HISTORY, this::applyReleases);
+  }
+
+  @Override
+  public void poll() {
+    if (queues.getMoves().getGivenUpQueues().getCount() == 0
+        || !context.log().isLeader()
+        || context.clock().getMonotonicMs() < nextRoundMs
+        || queues.getConfirmation().isPending()) {
+      return;
+    }
+    nextRoundMs = context.clock().getMonotonicMs() + INTERVAL_MS;
+    queues.getMoves().getGivenUpQueues().listQueues().stream()
+        .filter(this::isPublished)
+        .collect(
+            Collectors.groupingBy(GivenUpQueue::ownerGroupId, TreeMap::new, Collectors.toList()))
+        .forEach(this::askOwner);
+  }
+
+  /** Until then, the owner may not have activated the queue, and the move can be undone. */
+  private boolean isPublished(GivenUpQueue queue) {
+    ClusterMetadata published = queues.getMetadata().getPublished();
+    String name = Objects.requireNonNull(queues.findTopicById(queue.id().topicId())).name();
+    return published.getTopic(name).findQueue(context.groupId(), queue.id().queueId()) == null
+        || queues.findTopic(queue.id().queueId()) != null;
+  }
+
+  private void askOwner(int groupId, List<GivenUpQueue> givenUpQueues) {
+    if (!busyGroupIds.add(groupId)) {
+      return;
+    }
+    Round round = new Round(groupId, givenUpQueues);
+    if (queues.getMetadata().getTopology().findGroup(groupId) == null) {
+      round.planReleases(List.of());
+      return;
+    }
+    context
+        .peers()
+        .sendToLeader(
+            groupId,
+            FrameType.LIST_NEEDED_HISTORY,
+            new ListNeededHistoryRequest(context.groupId(), queues.getMetadata().getVersion()),
+            HistoryClient.TIMEOUT_MS,
+            round);
+  }
+
+  private void handleList(Request request, ListNeededHistoryRequest list) {
+    if (queues.getMetadata().getVersion() < list.metadataVersion()) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "the group has not applied metadata version " + list.metadataVersion());
+    }
+    Map<HistoryId, Long> startOffsetsById = new LinkedHashMap<>();
+    for (int queueId : indexStore.listRemoteQueueIds()) {
+      IndexPart.Remote remote =
+          Objects.requireNonNull(indexStore.getLayout(queueId).findRemotePart());
+      if (remote.source().groupId() == list.sourceGroupId()) {
+        startOffsetsById.merge(remote.source().id(), remote.startOffset(), Math::min);
+      }
+    }
+    request.sendResponse(
+        target ->
+            Wire.writeList(
+                target,
+                startOffsetsById.entrySet().stream()
+                    .map(entry -> new NeededHistory(entry.getKey(), entry.getValue()))
+                    .toList()));
+  }
+
+  private boolean applyReleases(Command command) {
+    for (Release release : Wire.readList(command.body(), Release::decode)) {
+      queues.getMoves().releaseHistory(release.id(), release.offset(), release.visiblePosition());
+    }
+    queues.getMoves().finishReleases();
+    return true;
+  }
+
+  private final class Round implements NodeRequestSender.Callback {
+    private final int groupId;
+    private final List<GivenUpQueue> givenUpQueues;
+    private final List<Release> releases = new ArrayList<>();
+    private final Deque<Map.Entry<GivenUpQueue, Long>> partialReleases = new ArrayDeque<>();
+    private final IndexEntries entry = new IndexEntries(1);
+
+    Round(int groupId, List<GivenUpQueue> givenUpQueues) {
+      this.groupId = groupId;
+      this.givenUpQueues = givenUpQueues;
+    }
+
+    @Override
+    public void onResponse(ByteBuf body) {
+      planReleases(Wire.readList(body, NeededHistory::decode));
+    }
+
+    @Override
+    public void onFailure(ErrorCode errorCode, ErrorResponse error) {
+      busyGroupIds.remove(groupId);
+    }
+
+    void planReleases(List<NeededHistory> neededHistories) {
+      Map<HistoryId, Long> startOffsetsById =
+          neededHistories.stream()
+              .collect(Collectors.toMap(NeededHistory::id, NeededHistory::startOffset));
+      for (GivenUpQueue queue : givenUpQueues) {
+        long offset = startOffsetsById.getOrDefault(queue.id(), Long.MAX_VALUE);
+        PrefixScale prefix = indexStore.getLayout(queue.layoutId()).prefix();
+        if (offset >= indexStore.getEndOffset(queue.layoutId())) {
+          releases.add(new Release(queue.id(), Long.MAX_VALUE, 0));
+        } else if (offset
+            > Math.max(queue.releasedOffset(), indexStore.getStartOffset(queue.layoutId()))) {
+          if (prefix != null && offset < prefix.endOffset()) {
+            releases.add(new Release(queue.id(), offset, prefix.toPosition(offset)));
+          } else if (partialReleases.size() < MAX_PARTIAL_RELEASES) {
+            partialReleases.add(Map.entry(queue, offset));
+          }
+        }
+      }
+      findNextPosition();
+    }
+
+    private void findNextPosition() {
+      Map.Entry<GivenUpQueue, Long> partial = partialReleases.poll();
+      if (partial == null) {
+        busyGroupIds.remove(groupId);
+        if (!releases.isEmpty() && context.log().isLeader()) {
+          context
+              .proposer()
+              .proposeCommand(
+                  CommandType.RELEASE_HISTORY, target -> Wire.writeList(target, releases));
+        }
+        return;
+      }
+      indexStore.readEntries(
+          partial.getKey().layoutId(),
+          partial.getValue(),
+          1,
+          ReadMode.LOCAL,
+          entry,
+          () -> {
+            long position = entry.getCount() == 0 ? 0 : entry.getVisiblePosition(0);
+            releases.add(new Release(partial.getKey().id(), partial.getValue(), position));
+            findNextPosition();
+          },
+          // A later round tries again.
+          _ -> findNextPosition());
+    }
+  }
+}

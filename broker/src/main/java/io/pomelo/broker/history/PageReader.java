@@ -1,0 +1,202 @@
+package io.pomelo.broker.history;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.history.HistorySource;
+import io.pomelo.protocol.history.MessagePage;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.record.RecordOrigin;
+import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.index.RemoteIndex;
+import io.pomelo.storage.log.ReadCallback;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/**
+ * Reads a queue's messages for an import, whether they are its own, inherited, imported or remote.
+ */
+public final class PageReader {
+  /** Receives one outcome, after the call that began the read has returned. */
+  public interface Callback {
+    /** The page is on the heap, and needs no release. */
+    void onPage(MessagePage page);
+
+    /** The same read may succeed later. */
+    void onFailure(IOException failure);
+  }
+
+  private final BrokerContext context;
+  private final QueueTable queues;
+  private final QueueIndexStore indexStore;
+  private final CommandTimes times;
+
+  PageReader(BrokerContext context, QueueTable queues) {
+    this.context = context;
+    this.queues = queues;
+    indexStore = queues.getIndexStore();
+    times = new CommandTimes(context, queues.getTimeline());
+  }
+
+  /**
+   * Reads the first messages of {@code range}, which is not empty and does not exceed the queue's
+   * end. The page ends with the record that reaches {@code maxBytes}.
+   *
+   * @param targetQueueId the queue id that the records get
+   */
+  public void readPage(
+      int queueId, OffsetRange range, int targetQueueId, int maxBytes, Callback callback) {
+    readPage(queueId, range, _ -> true, targetQueueId, maxBytes, callback);
+  }
+
+  /** As the other overload, for the offsets that {@code isSelected} accepts. */
+  void readPage(
+      int queueId,
+      OffsetRange range,
+      LongPredicate isSelected,
+      int targetQueueId,
+      int maxBytes,
+      Callback callback) {
+    indexStore.readEntries(
+        queueId,
+        range.startOffset(),
+        (int) Math.min(range.endOffset() - range.startOffset(), MessagePage.MAX_OFFSET_COUNT),
+        new PageRead(queueId, range, isSelected, targetQueueId, maxBytes, callback));
+  }
+
+  private final class PageRead implements QueueIndexStore.ReadCallback {
+    private final int queueId;
+    private final OffsetRange range;
+    private final LongPredicate isSelected;
+    private final int targetQueueId;
+    private final int maxBytes;
+    private final Callback callback;
+    private final List<Integer> indexes = new ArrayList<>();
+    private long retainedOffset;
+    private long endOffset;
+
+    PageRead(
+        int queueId,
+        OffsetRange range,
+        LongPredicate isSelected,
+        int targetQueueId,
+        int maxBytes,
+        Callback callback) {
+      this.queueId = queueId;
+      this.range = range;
+      this.isSelected = isSelected;
+      this.targetQueueId = targetQueueId;
+      this.maxBytes = maxBytes;
+      this.callback = callback;
+    }
+
+    @Override
+    public void onEntries(IndexEntries entries) {
+      boolean isGivenUp = queueId < 0;
+      if (isGivenUp ? indexStore.getEndOffset(queueId) == 0 : queues.findTopic(queueId) == null) {
+        onFailure(new RemoteIndex.UnavailableException("queue " + queueId + " was removed"));
+        return;
+      }
+      selectEntries(entries, isGivenUp ? 0 : queues.getExpiredPosition(queueId));
+      HistorySource source = entries.findRemoteSource();
+      if (indexes.isEmpty() || source != null || entries.isImported()) {
+        long[] timesMs =
+            indexes.stream()
+                .mapToLong(index -> source == null ? entries.getImportedTimeMs(index) : 0)
+                .toArray();
+        readRecords(entries, timesMs);
+      } else {
+        times.findTimes(
+            indexes.stream().mapToLong(entries::getVisiblePosition).toArray(),
+            timesMs -> readRecords(entries, timesMs));
+      }
+    }
+
+    @Override
+    public void onFailure(IOException failure) {
+      callback.onFailure(failure);
+    }
+
+    private void selectEntries(IndexEntries entries, long expiredPosition) {
+      // The entries can also start higher because the offsets between hold no message.
+      retainedOffset =
+          Math.clamp(
+              Math.min(indexStore.getStartOffset(queueId), entries.getFirstOffset()),
+              range.startOffset(),
+              range.endOffset());
+      int index = 0;
+      while (index < entries.getCount() && entries.getVisiblePosition(index) < expiredPosition) {
+        retainedOffset = Math.min(entries.getFirstOffset() + ++index, range.endOffset());
+      }
+      endOffset =
+          Math.min(
+              entries.getEndOffset(),
+              Math.min(range.endOffset(), retainedOffset + MessagePage.MAX_OFFSET_COUNT));
+      for (long byteCount = 0; entries.getFirstOffset() + index < endOffset; index++) {
+        long offset = entries.getFirstOffset() + index;
+        if (!entries.isPresent(index) || !isSelected.test(offset)) {
+          continue;
+        }
+        if (byteCount >= maxBytes) {
+          endOffset = offset;
+        } else {
+          indexes.add(index);
+          byteCount += entries.getSize(index) + RecordOrigin.PROPERTY_SIZE;
+        }
+      }
+    }
+
+    private void readRecords(IndexEntries entries, long[] timesMs) {
+      ReadCallback encoder =
+          new ReadCallback() {
+            @Override
+            public void onRead(ByteBuf records) {
+              ByteBuf messages = encodeMessages(entries, timesMs, records);
+              records.release();
+              callback.onPage(
+                  new MessagePage(range.startOffset(), retainedOffset, endOffset, messages));
+            }
+
+            @Override
+            public void onFailure(IOException failure) {
+              callback.onFailure(failure);
+            }
+          };
+      HistorySource source = entries.findRemoteSource();
+      if (indexes.isEmpty()) {
+        encoder.onRead(Unpooled.EMPTY_BUFFER);
+      } else if (source == null) {
+        entries.readRecords(context.recordReader(), indexes, encoder);
+      } else {
+        List<Long> offsets =
+            indexes.stream().map(index -> entries.getFirstOffset() + index).toList();
+        queues.getRemoteHistory().readRecords(source, offsets, targetQueueId, encoder);
+      }
+    }
+
+    /** A record that has an origin keeps it, so the position of a remote one is not used. */
+    private ByteBuf encodeMessages(IndexEntries entries, long[] timesMs, ByteBuf records) {
+      ByteBuf messages =
+          Unpooled.buffer(
+              records.readableBytes() + indexes.size() * (Long.BYTES + RecordOrigin.PROPERTY_SIZE));
+      int recordIndex = records.readerIndex();
+      for (int i = 0; i < indexes.size(); i++) {
+        int index = indexes.get(i);
+        long recordId = context.recordIds().toId(entries.getPosition(index));
+        RecordOrigin.appendCopy(
+            messages.writeLong(entries.getFirstOffset() + index),
+            records,
+            recordIndex,
+            targetQueueId,
+            new RecordOrigin(context.groupId(), recordId, timesMs[i]));
+        recordIndex += MessageRecord.getSize(records, recordIndex);
+      }
+      return messages;
+    }
+  }
+}

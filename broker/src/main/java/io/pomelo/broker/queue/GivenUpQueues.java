@@ -1,0 +1,170 @@
+package io.pomelo.broker.queue;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.history.HistoryId;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.index.IndexEditor;
+import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.index.QueueLayout;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queues that this group has handed over, whose history their owners may still read. None of it
+ * expires here: it stays until the owner has copied or expired it.
+ */
+public final class GivenUpQueues {
+  private static final String SECTION = "given-up-queues";
+
+  /**
+   * @param layoutId the negative id under which the index store has the entries
+   * @param ownerGroupId the group that took the queue over
+   * @param namedQueueIds the ids that its records can name: its own, and its ancestors'
+   * @param openedPosition no record below it belongs to the queue
+   * @param closedPosition nor does any from it on
+   * @param releasedOffset the owner no longer reads the offsets below it
+   */
+  public record GivenUpQueue(
+      HistoryId id,
+      int layoutId,
+      int ownerGroupId,
+      List<Integer> namedQueueIds,
+      long openedPosition,
+      long closedPosition,
+      long releasedOffset)
+      implements Encodable {
+    static GivenUpQueue decode(ByteBuf source) {
+      return new GivenUpQueue(
+          HistoryId.decode(source),
+          source.readInt(),
+          source.readInt(),
+          Wire.readList(source, ByteBuf::readInt),
+          source.readLong(),
+          source.readLong(),
+          source.readLong());
+    }
+
+    /** Returns whether the record at {@code position} that names a queue can be of this one. */
+    public boolean mayHaveRecord(int namedQueueId, long position) {
+      return position >= openedPosition
+          && position < closedPosition
+          && namedQueueIds.contains(namedQueueId);
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      id.encode(target);
+      Wire.writeList(
+          target.writeInt(layoutId).writeInt(ownerGroupId), namedQueueIds, ByteBuf::writeInt);
+      target.writeLong(openedPosition).writeLong(closedPosition).writeLong(releasedOffset);
+    }
+  }
+
+  private final QueueIndexStore indexStore;
+
+  /** Oldest first. */
+  private final Map<HistoryId, GivenUpQueue> queuesById = new LinkedHashMap<>();
+
+  /** Never repeats soon, so that a running read cannot continue in another queue. */
+  private int lastLayoutId = QueueTable.NO_QUEUE;
+
+  GivenUpQueues(Checkpoint checkpoint, QueueIndexStore indexStore) {
+    this.indexStore = indexStore;
+    ByteBuf section = checkpoint.getSection(SECTION);
+    if (section != null) {
+      lastLayoutId = section.readInt();
+      Wire.readList(section, GivenUpQueue::decode)
+          .forEach(queue -> queuesById.put(queue.id(), queue));
+    }
+  }
+
+  public int getCount() {
+    return queuesById.size();
+  }
+
+  public @Nullable GivenUpQueue findQueue(HistoryId id) {
+    return queuesById.get(id);
+  }
+
+  public List<GivenUpQueue> listQueues() {
+    return List.copyOf(queuesById.values());
+  }
+
+  /** Retains the entries of a queue that is about to be removed. */
+  void addQueue(
+      HistoryId id,
+      IndexEditor.QueueState state,
+      int ownerGroupId,
+      List<Integer> namedQueueIds,
+      long openedPosition,
+      long closedPosition) {
+    removeQueue(id);
+    lastLayoutId = lastLayoutId == Integer.MIN_VALUE ? QueueTable.NO_QUEUE - 1 : lastLayoutId - 1;
+    indexStore.getEditor().retainHistory(id.queueId(), state, lastLayoutId);
+    queuesById.put(
+        id,
+        new GivenUpQueue(
+            id, lastLayoutId, ownerGroupId, namedQueueIds, openedPosition, closedPosition, 0));
+  }
+
+  /** See {@link QueueMoves#releaseHistory}. */
+  void releaseHistory(HistoryId id, long offset, long visiblePosition) {
+    GivenUpQueue queue = queuesById.get(id);
+    if (queue != null && offset >= indexStore.getEndOffset(queue.layoutId())) {
+      removeQueue(id);
+    } else if (queue != null && offset > queue.releasedOffset()) {
+      indexStore.getEditor().trimHistory(queue.layoutId(), offset, visiblePosition);
+      queuesById.put(
+          id,
+          new GivenUpQueue(
+              id,
+              queue.layoutId(),
+              queue.ownerGroupId(),
+              queue.namedQueueIds(),
+              queue.openedPosition(),
+              queue.closedPosition(),
+              offset));
+    }
+  }
+
+  void removeQueue(HistoryId id) {
+    GivenUpQueue queue = queuesById.remove(id);
+    if (queue != null) {
+      indexStore.deleteQueue(queue.layoutId());
+    }
+  }
+
+  void removeTopic(int topicId) {
+    for (GivenUpQueue queue : listQueues()) {
+      if (queue.id().topicId() == topicId) {
+        removeQueue(queue.id());
+      }
+    }
+  }
+
+  /** Returns a lower bound of the retained messages' visible positions, or Long.MAX_VALUE. */
+  long findLowestVisiblePosition() {
+    long lowestPosition = Long.MAX_VALUE;
+    for (GivenUpQueue queue : queuesById.values()) {
+      QueueLayout layout = indexStore.getLayout(queue.layoutId());
+      if (!layout.parts().isEmpty()) {
+        lowestPosition = Math.min(lowestPosition, layout.expiredPosition());
+      }
+    }
+    return lowestPosition;
+  }
+
+  void captureCheckpoint(CheckpointBuilder builder) {
+    if (lastLayoutId != QueueTable.NO_QUEUE) {
+      ByteBuf section = Unpooled.buffer().writeInt(lastLayoutId);
+      Wire.writeList(section, queuesById.values());
+      builder.addSection(SECTION, section);
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package io.pomelo.broker.queue;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.QueueIds;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the queue of a record that names a split one. A <i>lineage</i> is a queue with all that
+ * splits in this group have made of it. A queue that a move brings here starts a new lineage, so
+ * the timers that its keys have left here earlier do not reach it.
+ */
+final class QueueLineages {
+  private static final String SECTION = "queue-lineages";
+  private static final long NOT_CLOSED = Long.MAX_VALUE;
+
+  /** A queue of a lineage. It outlives the queue, which records in the log still name. */
+  static final class Member implements Encodable {
+    private final Lineage lineage;
+    private final int queueId;
+
+    /** A record with another key was sent by a queue selector, and stays in this queue. */
+    private final HashRange firstRange;
+
+    private final long openedPosition;
+    private HashRange range;
+    private long closedPosition = NOT_CLOSED;
+
+    private Member(Lineage lineage, int queueId, HashRange firstRange, long openedPosition) {
+      this.lineage = lineage;
+      this.queueId = queueId;
+      this.firstRange = firstRange;
+      this.openedPosition = openedPosition;
+      range = firstRange;
+    }
+
+    /** Returns the queue that has the key now, or {@link QueueTable#NO_QUEUE}. */
+    int resolveQueue(long keyHash) {
+      long routingHash = KeyHash.getRoutingHash(keyHash);
+      boolean isOpen = closedPosition == NOT_CLOSED;
+      if (keyHash == KeyHash.NO_KEY || !firstRange.contains(routingHash)) {
+        return isOpen ? queueId : QueueTable.NO_QUEUE;
+      }
+      return isOpen && range.contains(routingHash) ? queueId : lineage.findOpenQueue(routingHash);
+    }
+
+    /** Returns the members whose records can belong to this one: itself, and its ancestors. */
+    List<Integer> listAncestorIds() {
+      return lineage.members.stream()
+          .filter(member -> member.firstRange.contains(range.start()))
+          .map(member -> member.queueId)
+          .toList();
+    }
+
+    long getRootOpenedPosition() {
+      return lineage.members.getFirst().openedPosition;
+    }
+
+    /** Returns the id of the lineage's first queue. */
+    int getRootQueueId() {
+      return lineage.members.getFirst().queueId;
+    }
+
+    /** Returns any queue of the lineage that exists, or {@link QueueTable#NO_QUEUE}. */
+    int findOpenQueue() {
+      return lineage.openMembers.isEmpty()
+          ? QueueTable.NO_QUEUE
+          : lineage.openMembers.getFirst().queueId;
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      firstRange.encode(target.writeInt(queueId));
+      range.encode(target.writeLong(openedPosition));
+      target.writeLong(closedPosition);
+    }
+  }
+
+  private static final class Lineage {
+    /** In the order of their opening. */
+    final List<Member> members = new ArrayList<>();
+
+    /** By hash range. */
+    final List<Member> openMembers = new ArrayList<>();
+
+    int findOpenQueue(long routingHash) {
+      int low = 0;
+      int high = openMembers.size();
+      while (low < high) {
+        int middle = (low + high) >>> 1;
+        Member member = openMembers.get(middle);
+        if (member.range.contains(routingHash)) {
+          return member.queueId;
+        } else if (member.range.start() > routingHash) {
+          high = middle;
+        } else {
+          low = middle + 1;
+        }
+      }
+      return QueueTable.NO_QUEUE;
+    }
+
+    void sortOpenMembers() {
+      openMembers.clear();
+      members.stream()
+          .filter(member -> member.closedPosition == NOT_CLOSED)
+          .sorted(Comparator.comparingLong(member -> member.range.start()))
+          .forEach(openMembers::add);
+    }
+
+    boolean isClosedBefore(long position) {
+      return members.stream().allMatch(member -> member.closedPosition < position);
+    }
+  }
+
+  private final List<Lineage> lineages = new ArrayList<>();
+  private final Int2ObjectHashMap<List<Member>> membersByQueueId = new Int2ObjectHashMap<>();
+
+  /** Saves the records of all other queues the lookup. */
+  private final BitSet rowsWithMembers = new BitSet();
+
+  private long memberCount;
+
+  QueueLineages(Checkpoint checkpoint) {
+    ByteBuf section = checkpoint.getSection(SECTION);
+    if (section != null) {
+      lineages.addAll(Wire.readList(section, this::decodeLineage));
+    }
+  }
+
+  boolean isEmpty() {
+    return lineages.isEmpty();
+  }
+
+  long getMemberCount() {
+    return memberCount;
+  }
+
+  /** Returns null unless {@code queueId} named a member of a lineage at a log position. */
+  @Nullable Member findMember(int queueId, long position) {
+    List<Member> members = findMembers(queueId);
+    for (int index = 0; members != null && index < members.size(); index++) {
+      Member member = members.get(index);
+      if (position >= member.openedPosition && position < member.closedPosition) {
+        return member;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the newest member with {@code queueId}, which may be closed, or null. */
+  @Nullable Member findLastMember(int queueId) {
+    List<Member> members = findMembers(queueId);
+    return members == null ? null : members.getLast();
+  }
+
+  private @Nullable List<Member> findMembers(int queueId) {
+    return rowsWithMembers.get(QueueIds.getRow(queueId)) ? membersByQueueId.get(queueId) : null;
+  }
+
+  /** Records, during the apply of the command at {@code position}, a split of an existing queue. */
+  void addSplit(QueueSplit split, long parentOpenedPosition, long position) {
+    int parentId = split.parent().queueId();
+    Member parent = findMember(parentId, position);
+    if (parent == null) {
+      lineages.add(new Lineage());
+      parent =
+          new Member(
+              lineages.getLast(), parentId, split.parent().hashRange(), parentOpenedPosition);
+      addMember(parent);
+    }
+    Lineage lineage = parent.lineage;
+    parent.range = split.keptRange();
+    split
+        .children()
+        .forEach(
+            child -> addMember(new Member(lineage, child.queueId(), child.hashRange(), position)));
+    lineage.sortOpenMembers();
+  }
+
+  /** Records that the command at {@code position} removes a queue from this group. */
+  void closeQueue(int queueId, long position) {
+    Member member = findMember(queueId, position);
+    if (member != null) {
+      member.closedPosition = position;
+      member.lineage.openMembers.remove(member);
+    }
+  }
+
+  /** Forgets the lineages whose last queue was removed below {@code position}. */
+  void removeClosedLineages(long position) {
+    if (lineages.removeIf(
+        lineage -> lineage.openMembers.isEmpty() && lineage.isClosedBefore(position))) {
+      membersByQueueId.clear();
+      rowsWithMembers.clear();
+      memberCount = 0;
+      lineages.forEach(lineage -> lineage.members.forEach(this::indexMember));
+    }
+  }
+
+  void captureCheckpoint(CheckpointBuilder builder) {
+    if (!lineages.isEmpty()) {
+      ByteBuf section = Unpooled.buffer();
+      Wire.writeList(
+          section, lineages, (target, lineage) -> Wire.writeList(target, lineage.members));
+      builder.addSection(SECTION, section);
+    }
+  }
+
+  private Lineage decodeLineage(ByteBuf source) {
+    Lineage lineage = new Lineage();
+    for (int count = Wire.readCount(source); count > 0; count--) {
+      Member member =
+          new Member(lineage, source.readInt(), HashRange.decode(source), source.readLong());
+      member.range = HashRange.decode(source);
+      member.closedPosition = source.readLong();
+      addMember(member);
+    }
+    lineage.sortOpenMembers();
+    return lineage;
+  }
+
+  private void addMember(Member member) {
+    member.lineage.members.add(member);
+    indexMember(member);
+  }
+
+  private void indexMember(Member member) {
+    membersByQueueId.computeIfAbsent(member.queueId, _ -> new ArrayList<>(1)).add(member);
+    rowsWithMembers.set(QueueIds.getRow(member.queueId));
+    memberCount++;
+  }
+}

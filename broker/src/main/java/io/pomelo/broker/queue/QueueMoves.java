@@ -1,0 +1,306 @@
+package io.pomelo.broker.queue;
+
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.queue.GivenUpQueues.GivenUpQueue;
+import io.pomelo.broker.queue.HiddenQueues.HiddenQueue;
+import io.pomelo.protocol.history.HistoryId;
+import io.pomelo.protocol.history.HistorySource;
+import io.pomelo.protocol.memory.MemoryUse;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueIds;
+import io.pomelo.protocol.metadata.QueueMapping;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.Shard;
+import io.pomelo.protocol.metadata.ShardMove;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.index.IndexEditor;
+import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.index.PrefixScale;
+import io.pomelo.storage.index.QueueIndexStore;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What moves do to this group's queues. The target has a <i>hidden</i> queue for each one of a
+ * pending move, and the source has a <i>given-up</i> one after the handover. All changes run during
+ * apply.
+ */
+public final class QueueMoves {
+  private final BrokerContext context;
+  private final QueueTable queues;
+  private final QueueIndexStore indexStore;
+  private final HiddenQueues hiddenQueues;
+  private final GivenUpQueues givenUpQueues;
+  private final List<Consumer<ShardMove>> ownerChangeListeners = new ArrayList<>();
+
+  QueueMoves(
+      BrokerContext context, Checkpoint checkpoint, QueueTable queues, QueueIndexStore indexStore) {
+    this.context = context;
+    this.queues = queues;
+    this.indexStore = indexStore;
+    hiddenQueues = new HiddenQueues(checkpoint);
+    givenUpQueues = new GivenUpQueues(checkpoint, indexStore);
+    context.memory().addBytes(MemoryUse.QUEUES, getHiddenCount() * MemoryUse.QUEUE_BYTES);
+  }
+
+  /**
+   * Adds a listener for a pending move of this group whose new owner a metadata update is about to
+   * publish. It runs before that update takes effect, and may apply the decision.
+   */
+  public void addOwnerChangeListener(Consumer<ShardMove> listener) {
+    ownerChangeListeners.add(listener);
+  }
+
+  /**
+   * Makes the target of a pending move the owner. The source gives up the shard's queues, and the
+   * target activates its hidden ones.
+   */
+  public void applyDecision(ShardMove move) {
+    queues.applyMove(move.moveId());
+  }
+
+  public GivenUpQueues getGivenUpQueues() {
+    return givenUpQueues;
+  }
+
+  public boolean isHidden(int queueId) {
+    return hiddenQueues.findQueue(queueId) != null;
+  }
+
+  public List<Integer> listHiddenQueueIds() {
+    return hiddenQueues.listQueues().stream().map(HiddenQueue::queueId).toList();
+  }
+
+  /**
+   * Empties a hidden queue, whose import then begins at {@code startOffset}. The offsets from
+   * {@code historyStartOffset} up to that are its remote prefix. Its timers stay alive.
+   */
+  public void resetHiddenQueue(int queueId, long historyStartOffset, long startOffset) {
+    HiddenQueue queue = Objects.requireNonNull(hiddenQueues.findQueue(queueId));
+    hiddenQueues.putQueue(queue.withLowestRecord(Long.MAX_VALUE));
+    indexStore.getEditor().beginImport(queueId, queue.source(), historyStartOffset, startOffset);
+    queues.accountLayouts();
+  }
+
+  /** Empties the hidden queues of {@code move}, and makes their timers dead. */
+  public void reopenHiddenQueues(ShardMove move) {
+    listSources(move).forEach(this::openHiddenQueue);
+    queues.accountLayouts();
+  }
+
+  /** See {@link IndexEditor#importEntries}. */
+  public void importEntries(int queueId, IndexEntries entries) {
+    HiddenQueue hidden = hiddenQueues.findQueue(queueId);
+    for (int index = 0; hidden != null && index < entries.getCount(); index++) {
+      if (entries.isPresent(index) && entries.getPosition(index) < hidden.lowestRecordPosition()) {
+        hidden = hidden.withLowestRecord(entries.getPosition(index));
+        hiddenQueues.putQueue(hidden);
+      }
+    }
+    indexStore.getEditor().importEntries(queueId, entries);
+    queues.accountLayouts();
+  }
+
+  /**
+   * Drops the offsets of a given-up queue below {@code offset}, whose entry has {@code
+   * visiblePosition}, or the whole queue if it ends there. {@link #finishReleases} must follow.
+   */
+  public void releaseHistory(HistoryId id, long offset, long visiblePosition) {
+    givenUpQueues.releaseHistory(id, offset, visiblePosition);
+  }
+
+  /** Frees the log that only released history has retained. */
+  public void finishReleases() {
+    queues.onHistoryChanged();
+  }
+
+  int getHiddenCount() {
+    return hiddenQueues.getCount();
+  }
+
+  long getLowestHiddenPosition() {
+    return hiddenQueues.findLowestRecordPosition();
+  }
+
+  @Nullable TopicMetadata findHiddenTopic(int queueId, long recordPosition) {
+    HiddenQueue queue = hiddenQueues.findQueue(queueId);
+    return queue == null || recordPosition < queue.openedPosition()
+        ? null
+        : queues.findTopicById(queue.getTopicId());
+  }
+
+  void appendHiddenMessage(
+      int queueId, long position, int size, int checksum, int tagHash, long keyHash) {
+    IndexEntries entry = new IndexEntries(1);
+    entry.reset(indexStore.getEndOffset(queueId));
+    entry.addEntry(
+        position,
+        size,
+        checksum,
+        tagHash,
+        keyHash,
+        IndexEntries.toImportedAttribute(context.dispatcher().getCommandTimestampMs(), true));
+    importEntries(queueId, entry);
+  }
+
+  /** Returns whether a listener has run. */
+  boolean announceOwnerChanges(ClusterMetadata next) {
+    boolean hasChanges = false;
+    for (ShardMove move : queues.getMetadata().getShards().moves()) {
+      Shard previousShard = queues.getMetadata().getShards().findShard(move.shardId());
+      Shard nextShard = next.getShards().findShard(move.shardId());
+      if (move.isPending()
+          && (move.sourceGroupId() == context.groupId()
+              || move.targetGroupId() == context.groupId())
+          && previousShard != null
+          && nextShard != null
+          && nextShard.epoch() > previousShard.epoch()) {
+        ownerChangeListeners.forEach(listener -> listener.accept(move));
+        hasChanges = true;
+      }
+    }
+    return hasChanges;
+  }
+
+  /** Removes the hidden queues that the installed metadata neither moves nor has moved here. */
+  void discardObsoleteQueues() {
+    if (getHiddenCount() == 0) {
+      return;
+    }
+    Map<Integer, HistorySource> sourcesByQueueId = listPendingSources();
+    for (HiddenQueue queue : hiddenQueues.listQueues()) {
+      if (!queue.source().equals(sourcesByQueueId.get(queue.queueId())) && !isOwned(queue)) {
+        removeHiddenQueue(queue.queueId());
+        indexStore.deleteQueue(queue.queueId());
+      }
+    }
+  }
+
+  /** Opens the missing hidden queues of the pending moves to this group. */
+  void openHiddenQueues() {
+    listPendingSources()
+        .forEach(
+            (queueId, source) -> {
+              if (!isHidden(queueId)) {
+                openHiddenQueue(queueId, source);
+              }
+            });
+  }
+
+  /**
+   * Opens a queue of the installed metadata with the entries that this group has of it, and returns
+   * false if it has none. A given-up queue returns if its move is undone, as by an abandonment.
+   */
+  boolean tryResumeQueue(TopicMetadata topic, QueueMetadata queue) {
+    int queueId = queue.queueId();
+    HiddenQueue hidden = hiddenQueues.findQueue(queueId);
+    GivenUpQueue givenUp =
+        givenUpQueues.findQueue(new HistoryId(topic.topicId(), queue.index(), queueId));
+    long position = context.dispatcher().getCommandPosition();
+    if (hidden != null) {
+      removeHiddenQueue(queueId);
+      queues.openRow(queueId, topic, hidden.openedPosition());
+      long timestampMs = context.dispatcher().getCommandTimestampMs();
+      PrefixScale prefix = indexStore.getEditor().finishImport(queueId, position, timestampMs);
+      if (prefix != null) {
+        long recordPosition = Math.min(position, hidden.lowestRecordPosition());
+        queues
+            .getTimeline()
+            .addPrefix(prefix.firstPosition(), position, recordPosition, timestampMs);
+        indexStore.discardBefore(queueId, prefix.firstPosition());
+      }
+    } else if (givenUp != null) {
+      queues.getSeals().releaseRow(QueueIds.getRow(queueId));
+      indexStore.getEditor().reopenQueue(queueId, indexStore.getLayout(givenUp.layoutId()));
+      givenUpQueues.removeQueue(givenUp.id());
+      queues.openRow(queueId, topic, position);
+    } else {
+      return false;
+    }
+    queues.adoptLayout(queueId);
+    return true;
+  }
+
+  /** Keeps the messages of a queue that the installed metadata places in another group. */
+  void retainHistory(
+      TopicMetadata topic,
+      QueueMetadata queue,
+      IndexEditor.QueueState state,
+      List<Integer> namedQueueIds,
+      long openedPosition) {
+    long keyHash = queue.hashRange().start() << Integer.SIZE;
+    givenUpQueues.addQueue(
+        new HistoryId(topic.topicId(), queue.index(), queue.queueId()),
+        state,
+        topic.routeKey(keyHash).groupId(),
+        namedQueueIds,
+        openedPosition,
+        context.dispatcher().getCommandPosition());
+  }
+
+  void captureCheckpoint(CheckpointBuilder builder) {
+    hiddenQueues.captureCheckpoint(builder);
+    givenUpQueues.captureCheckpoint(builder);
+  }
+
+  private boolean isOwned(HiddenQueue hidden) {
+    TopicMetadata known = queues.findTopicById(hidden.getTopicId());
+    TopicMetadata topic = known == null ? null : queues.getMetadata().findTopic(known.name());
+    QueueMetadata queue =
+        topic == null ? null : topic.findQueue(context.groupId(), hidden.queueId());
+    return queue != null && queue.index() == hidden.source().id().queueIndex();
+  }
+
+  private void openHiddenQueue(int queueId, HistorySource source) {
+    if (!isHidden(queueId)) {
+      context.memory().addBytes(MemoryUse.QUEUES, MemoryUse.QUEUE_BYTES);
+    }
+    hiddenQueues.putQueue(
+        new HiddenQueue(
+            queueId, source, context.dispatcher().getCommandPosition(), Long.MAX_VALUE));
+    queues.getSeals().releaseRow(QueueIds.getRow(queueId));
+    indexStore.getEditor().beginImport(queueId, source, 0, 0);
+  }
+
+  private void removeHiddenQueue(int queueId) {
+    hiddenQueues.removeQueue(queueId);
+    context.memory().addBytes(MemoryUse.QUEUES, -MemoryUse.QUEUE_BYTES);
+  }
+
+  private Map<Integer, HistorySource> listPendingSources() {
+    Map<Integer, HistorySource> sourcesByQueueId = new LinkedHashMap<>();
+    for (ShardMove move : queues.getMetadata().getShards().moves()) {
+      if (move.isPending() && move.targetGroupId() == context.groupId()) {
+        sourcesByQueueId.putAll(listSources(move));
+      }
+    }
+    return sourcesByQueueId;
+  }
+
+  /** Returns the source of each queue of {@code move}, by its id in the target. */
+  private static Map<Integer, HistorySource> listSources(ShardMove move) {
+    Map<Integer, HistorySource> sourcesByQueueId = new LinkedHashMap<>();
+    for (QueueMapping mapping : move.mappings()) {
+      QueueRange range = mapping.sourceRange();
+      long version = move.getTargetRange(mapping).openedVersion();
+      for (int part = 0; part < range.queueCount(); part++) {
+        sourcesByQueueId.put(
+            mapping.firstTargetQueueId() + part,
+            new HistorySource(
+                move.sourceGroupId(),
+                version,
+                new HistoryId(
+                    mapping.topicId(), range.firstIndex() + part, range.firstQueueId() + part)));
+      }
+    }
+    return sourcesByQueueId;
+  }
+}

@@ -1,0 +1,243 @@
+package io.pomelo.storage.index;
+
+import io.pomelo.protocol.history.HistorySource;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.QueueIds;
+import io.pomelo.storage.queue.QueueStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens, splits, hands over and imports queue indexes, during apply. Only an import adds entries.
+ */
+public final class IndexEditor {
+  /** What only the table of queues knows about a queue whose own index is to become a part. */
+  public record QueueState(HashRange range, long expiredPosition, long lastVisiblePosition) {}
+
+  private final QueueStore queues;
+  private final QueueStore imported;
+  private final QueueRows rows;
+  private final LayoutTable layouts;
+
+  IndexEditor(QueueStore queues, QueueStore imported, QueueRows rows, LayoutTable layouts) {
+    this.queues = queues;
+    this.imported = imported;
+    this.rows = rows;
+    this.layouts = layouts;
+  }
+
+  /**
+   * Gives the new queue {@code queueId} its row, and deletes the row's previous queue, which may
+   * have had the same id. Its first entry gets {@code startOffset}.
+   */
+  void openQueue(int queueId, long startOffset) {
+    int row = QueueIds.getRow(queueId);
+    int previousId = rows.getQueueId(row);
+    layouts.removeLayout(previousId);
+    if (previousId != queueId || getOwnEndOffset(row) > 0 || startOffset > 0) {
+      deleteQueue(previousId);
+      setOwnEndOffset(queueId, startOffset);
+    }
+  }
+
+  /** Removes the queue's entries, except those that other queues have inherited. */
+  void deleteQueue(int queueId) {
+    layouts.removeLayout(queueId);
+    int row = QueueIds.getRow(queueId);
+    if (rows.getQueueId(row) != queueId) {
+      return;
+    }
+    if (layouts.inheritedRows.usedRows.get(row)) {
+      setOwnEndOffset(queueId, 0);
+      layouts.inheritedRows.changedRows.set(row);
+    } else {
+      queues.clearQueue(row);
+    }
+  }
+
+  /** Narrows a queue to {@code keptRange}, and returns the entries that its children inherit. */
+  public QueueLayout splitQueue(int parentId, QueueState state, HashRange keptRange) {
+    QueueLayout shared = closeOwnIndex(parentId, state);
+    KeyFilter filter = shared.filter();
+    layouts.putLayout(
+        parentId,
+        shared.withFilter(
+            filter == null
+                ? new KeyFilter(keptRange, state.range(), 0)
+                : new KeyFilter(keptRange, filter.firstRange(), filter.openedOffset())));
+    return shared;
+  }
+
+  /** Opens a child with the result of {@link #splitQueue}, whose parts a queue must still read. */
+  public void openChild(int childId, QueueLayout inherited, HashRange range) {
+    reopenQueue(
+        childId, inherited.withFilter(new KeyFilter(range, range, inherited.ownStartOffset())));
+  }
+
+  /** Opens a queue that continues after the parts of {@code layout}. */
+  public void reopenQueue(int queueId, QueueLayout layout) {
+    openQueue(queueId, layout.ownStartOffset());
+    layouts.putLayout(queueId, layout);
+  }
+
+  /**
+   * Makes the present entries of a queue readable as {@code historyQueueId}, which is negative.
+   * They then outlive the queue and its row.
+   */
+  public void retainHistory(int queueId, QueueState state, int historyQueueId) {
+    layouts.putLayout(historyQueueId, closeOwnIndex(queueId, state));
+  }
+
+  /** Drops the offsets below {@code offset}, whose entry has {@code visiblePosition}. */
+  public void trimHistory(int historyQueueId, long offset, long visiblePosition) {
+    layouts.putLayout(
+        historyQueueId,
+        layouts.getLayout(historyQueueId).dropOffsetsBelow(offset).expireBefore(visiblePosition));
+  }
+
+  /** Opens or empties a queue that is to be imported. */
+  public void beginImport(
+      int queueId, HistorySource source, long historyStartOffset, long startOffset) {
+    openQueue(queueId, startOffset);
+    layouts.putLayout(
+        queueId,
+        new QueueLayout(
+            List.of(new IndexPart.Remote(historyStartOffset, startOffset, source)),
+            startOffset,
+            startOffset,
+            0,
+            null,
+            PrefixScale.HIDDEN));
+  }
+
+  /** Ends the import of a queue, and returns its prefix, or null if that is empty. */
+  public @Nullable PrefixScale finishImport(int queueId, long commandPosition, long timestampMs) {
+    QueueLayout layout = layouts.getLayout(queueId);
+    PrefixScale prefix =
+        layout.parts().isEmpty()
+            ? null
+            : PrefixScale.create(
+                layout.parts().getFirst().startOffset(),
+                layout.ownStartOffset(),
+                commandPosition,
+                timestampMs);
+    layouts.putLayout(
+        queueId,
+        new QueueLayout(
+            layout.parts(), layout.ownStartOffset(), layout.denseStartOffset(), 0, null, prefix));
+    return prefix;
+  }
+
+  /** Continues the import of a hidden queue at {@code offset}, below which all has expired. */
+  public void restartImport(int queueId, long offset) {
+    setOwnEndOffset(queueId, offset);
+    layouts.putLayout(
+        queueId, new QueueLayout(List.of(), offset, offset, 0, null, PrefixScale.HIDDEN));
+  }
+
+  /**
+   * Adds entries at the end of a hidden queue, or in place of the start of a remote prefix. The
+   * attribute of each is from {@link IndexEntries#toImportedAttribute}. An empty batch only removes
+   * the remote offsets below it.
+   */
+  public void importEntries(int queueId, IndexEntries entries) {
+    QueueLayout layout = layouts.getLayout(queueId);
+    List<IndexPart> parts = new ArrayList<>(layout.parts());
+    long endOffset = entries.getEndOffset();
+    long ownStartOffset = Math.max(endOffset, layout.ownStartOffset());
+    if (endOffset > layout.ownStartOffset()) {
+      setOwnEndOffset(queueId, endOffset);
+    } else if (!PrefixScale.HIDDEN.equals(layout.prefix())) {
+      parts.replaceAll(
+          part ->
+              part instanceof IndexPart.Remote && part.startOffset() < endOffset
+                  ? part.withStartOffset(endOffset)
+                  : part);
+    }
+    appendEntries(parts, entries);
+    long denseStartOffset = layout.denseStartOffset();
+    for (int index = 0; index < entries.getCount(); index++) {
+      if (!entries.isPresent(index)) {
+        denseStartOffset = Math.max(denseStartOffset, entries.getFirstOffset() + index + 1);
+      }
+    }
+    layouts.putLayout(
+        queueId,
+        new QueueLayout(
+            parts,
+            ownStartOffset,
+            denseStartOffset,
+            layout.expiredPosition(),
+            layout.filter(),
+            layout.prefix()));
+  }
+
+  /** Extends the part that ends at the entries, or adds one from the first present entry. */
+  private void appendEntries(List<IndexPart> parts, IndexEntries entries) {
+    IndexPart.Imported part = null;
+    for (IndexPart candidate : parts) {
+      if (candidate instanceof IndexPart.Imported open
+          && !open.isShared()
+          && open.endOffset() == entries.getFirstOffset()) {
+        part = open;
+      }
+    }
+    int index = 0;
+    if (part == null) {
+      while (index < entries.getCount() && !entries.isPresent(index)) {
+        index++;
+      }
+      int row = layouts.importedRows.usedRows.nextClearBit(OriginIndex.ROW_COUNT);
+      long offset = entries.getFirstOffset() + index;
+      part =
+          new IndexPart.Imported(
+              offset, offset, row, imported.getEndOffset(row) - offset, 1, false);
+    }
+    parts.remove(part);
+    long timeMs = part.lastTimeMs();
+    for (; index < entries.getCount(); index++) {
+      timeMs = Math.max(timeMs, entries.getAttribute(index) >>> 1);
+      imported.appendEntry(
+          part.row(),
+          entries.getPosition(index),
+          entries.getSize(index),
+          entries.getChecksum(index),
+          entries.getTagHash(index),
+          entries.getStoredKeyHash(index),
+          IndexEntries.toImportedAttribute(timeMs, (entries.getAttribute(index) & 1) != 0));
+    }
+    parts.add(
+        new IndexPart.Imported(
+            part.startOffset(),
+            entries.getEndOffset(),
+            part.row(),
+            part.baseOffset(),
+            timeMs,
+            false));
+    parts.sort(Comparator.comparingLong(IndexPart::startOffset));
+  }
+
+  private QueueLayout closeOwnIndex(int queueId, QueueState state) {
+    QueueLayout layout = layouts.getLayout(queueId);
+    int row = QueueIds.getRow(queueId);
+    return layout.closeOwnIndex(
+        new IndexPart.Inherited(
+            layout.ownStartOffset(),
+            getOwnEndOffset(row),
+            row,
+            rows.getBaseOffset(row),
+            state.lastVisiblePosition(),
+            state.range()),
+        state.expiredPosition());
+  }
+
+  private long getOwnEndOffset(int row) {
+    return queues.getEndOffset(row) - rows.getBaseOffset(row);
+  }
+
+  private void setOwnEndOffset(int queueId, long offset) {
+    rows.assignRow(queueId, queues.getEndOffset(QueueIds.getRow(queueId)) - offset);
+  }
+}

@@ -1,0 +1,17 @@
+package io.pomelo.storage.index;
+
+/**
+ * How a read treats what needs more than the local index. An entry from before format version 4
+ * lacks the routing hash, which only its record has.
+ */
+public enum ReadMode {
+  /**
+   * For measurements. Skips the remote prefix, and counts an entry without a routing hash toward an
+   * arbitrary one of the siblings that share it.
+   */
+  LOCAL,
+  /** Returns exactly the queue's entries. */
+  EXACT,
+  /** Like {@link #EXACT}, and each entry of a part has its whole key hash. */
+  ROUTED
+}
