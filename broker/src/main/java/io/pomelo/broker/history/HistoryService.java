@@ -159,6 +159,7 @@ public final class HistoryService implements BrokerComponent {
               IndexEntries.toImportedAttribute(
                   visibleAtMs,
                   MessageRecord.hasFlag(messages, index, MessageRecord.FLAG_TRANSACTIONAL)
+                      || MessageRecord.getDeliverAtMs(messages, index) != MessageRecord.NOT_DELAYED
                       || visibleAtMs - MessageFilter.getTimeMs(messages, index)
                           > MessageFilter.MAX_SEND_MS));
         });

@@ -11,7 +11,6 @@ import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.HeldMessageScan;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
@@ -21,17 +20,10 @@ import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.FoundMessage;
 import io.pomelo.protocol.inspection.LocateMessageRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
-import io.pomelo.protocol.inspection.MessageLocation;
 import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.inspection.TimerCount;
-import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.protocol.record.MessageRecord;
-import io.pomelo.protocol.security.Principal;
-import io.pomelo.protocol.security.Privilege;
 import io.pomelo.storage.compaction.ScanStatus;
-import io.pomelo.storage.log.LogRangeException;
-import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.schedule.TimerQuery;
 import io.pomelo.storage.schedule.TimerRangeCount;
 import java.io.IOException;
@@ -99,17 +91,11 @@ public final class InspectionService implements BrokerComponent {
   private void handleFind(Request request, FindMessagesRequest find) {
     admitRequest();
     ResultPage page =
-        new ResultPage(
-            request,
-            find,
-            context.recordReader(),
-            context.recordIds(),
-            consumers,
-            () -> activeRequestCount--);
+        new ResultPage(request, find, context, queues, consumers, () -> activeRequestCount--);
     switch (find.source()) {
       case TRANSACTIONS -> searchTransactions(find, page);
       case TIMERS -> searchTimers(find, page);
-      case QUEUE -> new QueueSearch(queues, find, page).start(timeSearch);
+      case QUEUE -> new QueueSearch(queues, find, page).start(timeSearch, context.recordReader());
     }
   }
 
@@ -182,58 +168,9 @@ public final class InspectionService implements BrokerComponent {
   }
 
   private void handleLocate(Request request, LocateMessageRequest locate) {
-    long position = context.recordIds().toPosition(locate.position());
-    if (transactions.wasRolledBack(position)) {
-      throw new PomeloException(ErrorCode.MESSAGE_NOT_FOUND, "its transaction was rolled back");
-    }
-    if (position < 0
-        || position > context.dispatcher().getCommandPosition() + Limits.MAX_COMMAND_BYTES) {
-      throw new PomeloException(
-          ErrorCode.MESSAGE_NOT_FOUND, "position " + locate.position() + " is outside the log");
-    }
-    Principal principal = request.connection().getPrincipal();
     admitRequest();
-    context
-        .recordReader()
-        .readHeader(
-            position,
-            new ReadCallback() {
-              @Override
-              public void onRead(ByteBuf header) {
-                activeRequestCount--;
-                try {
-                  request.sendResponse(getLocation(header, position, principal));
-                } catch (PomeloException refusal) {
-                  request.sendError(refusal.getErrorCode(), refusal.getMessage());
-                } finally {
-                  header.release();
-                }
-              }
-
-              @Override
-              public void onFailure(IOException failure) {
-                activeRequestCount--;
-                if (failure instanceof LogRangeException) {
-                  request.sendError(
-                      ErrorCode.MESSAGE_NOT_FOUND, "the id is wrong, or the message has expired");
-                } else {
-                  request.sendError(
-                      ErrorCode.STORAGE_FAILURE, String.valueOf(failure.getMessage()));
-                }
-              }
-            });
-  }
-
-  /** The sender chooses the position, so {@code header} may be part of a body or of a secret. */
-  private MessageLocation getLocation(ByteBuf header, long position, Principal principal) {
-    int queueId = MessageRecord.getQueueId(header, 0);
-    TopicMetadata topic = queues.findTopic(queueId, position);
-    if (topic == null || !MessageRecord.isPlausibleHeader(header, 0)) {
-      throw new PomeloException(
-          ErrorCode.MESSAGE_NOT_FOUND, "the id is wrong, or its topic was deleted");
-    }
-    principal.checkPermission(Privilege.CONSUME, topic.name());
-    return new MessageLocation(queueId, MessageRecord.getDeliverAtMs(header, 0));
+    new MessageLookup(context, queues, transactions, request, locate, () -> activeRequestCount--)
+        .startLookup();
   }
 
   private void handleCount(Request request, CountTimersRequest count) {

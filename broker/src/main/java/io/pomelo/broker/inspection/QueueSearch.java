@@ -1,37 +1,46 @@
 package io.pomelo.broker.inspection;
 
+import static io.pomelo.protocol.inspection.MessageFilter.MAX_SEND_MS;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.queue.LogTimeSearch;
 import io.pomelo.broker.queue.OffsetSearch;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.queue.VisibilityTimeline;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.FoundMessage;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.MessageState;
+import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.index.IndexPart;
+import io.pomelo.storage.index.PrefixScale;
 import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.log.LogRangeException;
+import io.pomelo.storage.log.ReadCallback;
+import io.pomelo.storage.log.RecordReader;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.function.LongConsumer;
 
 /**
  * Searches one queue's index. The timeline converts the filter to a range of visible positions,
- * which ascend in the index, so a binary search finds where the scan starts.
+ * which ascend in the index, so a binary search finds where the scan starts. In the prefix of a
+ * moved queue, positions tell no time, so the filter becomes a range of offsets instead.
  */
 final class QueueSearch {
   private static final int MIN_BATCH_ENTRIES = 128;
   private static final int MAX_BATCH_ENTRIES = 16_384;
   private static final int MAX_SCANNED_ENTRIES = 1 << 20;
 
-  /** A record is assumed to be stored within this time of its creation, retries included. */
-  private static final long MAX_SEND_MS = Duration.ofMinutes(1).toMillis();
-
   /**
    * A command's timestamp is a lower bound of the majority's time, so it can precede the creation
    * time of its records even if all clocks agree.
    */
-  private static final long MAX_TIMESTAMP_LAG_MS = 1000;
+  static final long MAX_TIMESTAMP_LAG_MS = 1000;
 
   private final QueueTable queues;
   private final FindMessagesRequest find;
@@ -49,6 +58,13 @@ final class QueueSearch {
   /** From this visible position on, a message matches whatever its time is. */
   private long lateStart = Long.MAX_VALUE;
 
+  // Offsets of the prefix: the first that can match, the first that became visible in the time
+  // range, and the first from which only a late message can match.
+  private final long prefixEndOffset;
+  private long prefixStartOffset;
+  private long prefixCertainOffset;
+  private long prefixLateOffset = Long.MAX_VALUE;
+
   private int scannedEntryCount;
 
   QueueSearch(QueueTable queues, FindMessagesRequest find, ResultPage page) {
@@ -56,6 +72,8 @@ final class QueueSearch {
     this.find = find;
     this.page = page;
     endOffset = isQueuePresent() ? queues.getIndexStore().getEndOffset(find.queueId()) : 0;
+    PrefixScale prefix = queues.getIndexStore().getLayout(find.queueId()).prefix();
+    prefixEndOffset = prefix == null || endOffset == 0 ? 0 : prefix.endOffset();
     MessageFilter filter = find.filter();
     VisibilityTimeline timeline = queues.getTimeline();
     if (filter.position() == MessageFilter.ANY) {
@@ -74,7 +92,71 @@ final class QueueSearch {
     visibleEnd = timeline.findPositionByRecord(recordEnd);
   }
 
-  void start(LogTimeSearch timeSearch) {
+  void start(LogTimeSearch timeSearch, RecordReader recordReader) {
+    Runnable next = () -> searchTimes(timeSearch);
+    prefixStartOffset = prefixEndOffset;
+    if (Math.max(find.cursor().major(), queues.getIndexStore().getStartOffset(find.queueId()))
+        >= prefixEndOffset) {
+      next.run();
+    } else if (find.filter().position() == MessageFilter.ANY) {
+      searchPrefixTimes(next);
+    } else {
+      checkImportedFlag(recordReader, next);
+    }
+  }
+
+  private void searchPrefixTimes(Runnable next) {
+    MessageFilter filter = find.filter();
+    findPrefixOffset(
+        filter.fromMs() - MAX_TIMESTAMP_LAG_MS,
+        startOffset ->
+            findPrefixOffset(
+                filter.fromMs(),
+                certainOffset ->
+                    findPrefixOffset(
+                        Math.min(filter.toMs(), Long.MAX_VALUE - MAX_SEND_MS) + MAX_SEND_MS,
+                        lateOffset -> {
+                          prefixStartOffset = startOffset;
+                          prefixCertainOffset = certainOffset;
+                          prefixLateOffset = lateOffset;
+                          next.run();
+                        })));
+  }
+
+  private void findPrefixOffset(long timeMs, LongConsumer onFound) {
+    queues.getTimeSearch().findPrefixOffset(find.queueId(), timeMs, onFound, page::sendFailure);
+  }
+
+  /** Only an imported record can be in the prefix, anywhere in it. */
+  private void checkImportedFlag(RecordReader recordReader, Runnable next) {
+    if (find.filter().position() >= RecordIds.NO_POSITION) {
+      next.run();
+      return;
+    }
+    recordReader.readHeader(
+        find.filter().position(),
+        new ReadCallback() {
+          @Override
+          public void onRead(ByteBuf header) {
+            if (MessageRecord.hasFlag(header, 0, MessageRecord.FLAG_IMPORTED)) {
+              prefixStartOffset = 0;
+            }
+            header.release();
+            next.run();
+          }
+
+          @Override
+          public void onFailure(IOException failure) {
+            if (failure instanceof LogRangeException) {
+              next.run();
+            } else {
+              page.sendFailure(failure);
+            }
+          }
+        });
+  }
+
+  private void searchTimes(LogTimeSearch timeSearch) {
     if (!find.includesLateMessages()) {
       seekFirstEntry();
       return;
@@ -95,17 +177,31 @@ final class QueueSearch {
   private void seekFirstEntry() {
     if (find.cursor().major() > 0 || !isQueuePresent()) {
       scanFrom(find.cursor().major() > 0 ? find.cursor().major() : endOffset);
+    } else if (prefixStartOffset < prefixEndOffset) {
+      scanFrom(prefixStartOffset);
     } else {
-      OffsetSearch.findOffset(
-          queues, find.queueId(), getFirstVisiblePosition(), this::scanFrom, page::sendFailure);
+      seekOwnEntry();
     }
+  }
+
+  private void seekOwnEntry() {
+    OffsetSearch.findOffset(
+        queues,
+        find.queueId(),
+        getFirstVisiblePosition(),
+        offset -> scanFrom(Math.max(offset, prefixEndOffset)),
+        page::sendFailure);
   }
 
   private void scanFrom(long offset) {
     if (offset >= endOffset) {
-      page.sendPage(null);
+      finishSearch();
     } else if (page.isFull() || scannedEntryCount >= MAX_SCANNED_ENTRIES) {
       page.sendPage(new Cursor(offset, 0));
+    } else if (find.filter().position() != MessageFilter.ANY
+        && queues.getIndexStore().getLayout(find.queueId()).findPart(offset)
+            instanceof IndexPart.Remote remote) {
+      scanFrom(remote.endOffset());
     } else {
       int batchSize = Math.clamp(scannedEntryCount, MIN_BATCH_ENTRIES, MAX_BATCH_ENTRIES);
       readEntries(offset, (int) Math.min(endOffset - offset, batchSize), this::scanEntries);
@@ -113,41 +209,65 @@ final class QueueSearch {
   }
 
   private void scanEntries(IndexEntries entries) {
+    if (!page.trySelectSource(entries.findRemoteSource())) {
+      page.sendPage(new Cursor(entries.getFirstOffset(), 0));
+      return;
+    }
     scannedEntryCount += entries.getCount();
+    boolean isInPrefix = entries.getFirstOffset() < prefixEndOffset;
     int index = 0;
     for (; index < entries.getCount() && !page.isFull(); index++) {
-      long visiblePosition = entries.getVisiblePosition(index);
-      long position = entries.getPosition(index);
-      if (visiblePosition >= visibleEnd) {
+      if (!isInPrefix && entries.getVisiblePosition(index) >= visibleEnd) {
         page.sendPage(null);
         return;
       }
-      if (find.matchesReference(position, entries.getLowKeyHash(index), entries.getSize(index))
-          && position < recordEnd
-          && visiblePosition >= getFirstVisiblePosition()) {
-        long offset = entries.getFirstOffset() + index;
-        SearchCandidate candidate =
-            new SearchCandidate(
-                new Cursor(offset, 0),
-                MessageState.VISIBLE,
-                position,
-                entries.getSize(index),
-                entries.getChecksum(index),
-                offset,
-                FoundMessage.NONE);
-        // The time of a commit or a firing is known only from its command's timestamp, which may
-        // lag.
-        if (visiblePosition >= lateStart
-            || (find.includesLateMessages() && position < visiblePosition)) {
-          page.addLateCandidate(candidate);
-        } else if (visiblePosition < uncertainEnd) {
-          page.addUncountedCandidate(candidate);
-        } else {
-          page.addCandidate(candidate);
-        }
+      if (entries.isPresent(index)
+          && find.matchesReference(
+              entries.getPosition(index), entries.getLowKeyHash(index), entries.getSize(index))) {
+        addIfInTimeRange(entries, index, isInPrefix);
       }
     }
     scanFrom(entries.getFirstOffset() + index);
+  }
+
+  private void addIfInTimeRange(IndexEntries entries, int index, boolean isInPrefix) {
+    long visiblePosition = entries.getVisiblePosition(index);
+    long position = entries.getPosition(index);
+    long offset = entries.getFirstOffset() + index;
+    if (isInPrefix
+        ? offset >= prefixLateOffset && !entries.mayBeLate(index)
+        : position >= recordEnd || visiblePosition < getFirstVisiblePosition()) {
+      return;
+    }
+    SearchCandidate candidate =
+        new SearchCandidate(
+            new Cursor(offset, 0),
+            MessageState.VISIBLE,
+            position,
+            entries.getSize(index),
+            entries.getChecksum(index),
+            offset,
+            FoundMessage.NONE);
+    // The time of a commit or a firing is known only from its command's timestamp, which may lag.
+    if (find.includesLateMessages()
+        && (entries.mayBeLate(index)
+            || (isInPrefix ? offset >= prefixCertainOffset : visiblePosition >= lateStart))) {
+      page.addLateCandidate(candidate);
+    } else if (isInPrefix ? offset < prefixCertainOffset : visiblePosition < uncertainEnd) {
+      page.addUncountedCandidate(candidate);
+    } else {
+      page.addCandidate(candidate);
+    }
+  }
+
+  /** An empty page would say that a queue which has left has no such message. */
+  private void finishSearch() {
+    if (queues.getMoves().hasLeft(find.queueId())) {
+      page.sendError(
+          ErrorCode.QUEUE_SEALED, "queue " + find.queueId() + " has moved to another group");
+    } else {
+      page.sendPage(null);
+    }
   }
 
   private long getFirstVisiblePosition() {
@@ -173,7 +293,7 @@ final class QueueSearch {
                 if (entries.getCount() > 0 && isQueuePresent()) {
                   consumer.accept(entries);
                 } else {
-                  page.sendPage(null);
+                  finishSearch();
                 }
               }
 

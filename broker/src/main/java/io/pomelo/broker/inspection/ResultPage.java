@@ -2,10 +2,14 @@ package io.pomelo.broker.inspection;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.RecordIds;
+import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.history.HistorySource;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.FoundMessage;
@@ -13,12 +17,15 @@ import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.record.RecordOrigin;
+import io.pomelo.storage.index.RemoteIndex;
 import io.pomelo.storage.log.LogRangeException;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +42,16 @@ final class ResultPage {
   private final FindMessagesRequest find;
   private final RecordReader recordReader;
   private final RecordIds recordIds;
+  private final QueueTable queues;
   private final ConsumerService consumers;
   private final Runnable completionListener;
   private final List<SearchCandidate> candidates = new ArrayList<>();
 
-  /** The record positions of the candidates that match whatever their time is. */
-  private final LongHashSet latePositions = new LongHashSet();
+  /** The offsets of the candidates that match whatever their time is. */
+  private final LongHashSet lateOffsets = new LongHashSet();
+
+  /** The holder of all candidates' records, or null if they are here. */
+  private @Nullable HistorySource remoteSource;
 
   private int expectedCount;
   private int recordBytes;
@@ -48,14 +59,15 @@ final class ResultPage {
   ResultPage(
       Request request,
       FindMessagesRequest find,
-      RecordReader recordReader,
-      RecordIds recordIds,
+      BrokerContext context,
+      QueueTable queues,
       ConsumerService consumers,
       Runnable completionListener) {
     this.request = request;
     this.find = find;
-    this.recordReader = recordReader;
-    this.recordIds = recordIds;
+    this.queues = queues;
+    recordReader = context.recordReader();
+    recordIds = context.recordIds();
     this.consumers = consumers;
     this.completionListener = completionListener;
   }
@@ -70,6 +82,16 @@ final class ResultPage {
         || recordBytes >= MAX_BYTES;
   }
 
+  /**
+   * Returns false if the page has candidates whose records are elsewhere than in {@code source}.
+   */
+  boolean trySelectSource(@Nullable HistorySource source) {
+    if (candidates.isEmpty()) {
+      remoteSource = source;
+    }
+    return Objects.equals(source, remoteSource);
+  }
+
   void addCandidate(SearchCandidate candidate) {
     addUncountedCandidate(candidate);
     expectedCount++;
@@ -78,7 +100,7 @@ final class ResultPage {
   /** Adds a candidate that became visible in the filter's time range. */
   void addLateCandidate(SearchCandidate candidate) {
     addCandidate(candidate);
-    latePositions.add(candidate.position());
+    lateOffsets.add(candidate.offset());
   }
 
   /**
@@ -97,11 +119,7 @@ final class ResultPage {
       sendResponse(new Page<>(List.of(), next));
       return;
     }
-    recordReader.readRecords(
-        candidates.stream().mapToLong(SearchCandidate::position).toArray(),
-        candidates.stream().mapToInt(SearchCandidate::size).toArray(),
-        candidates.stream().mapToInt(SearchCandidate::checksum).toArray(),
-        candidates.size(),
+    ReadCallback callback =
         new ReadCallback() {
           @Override
           public void onRead(ByteBuf records) {
@@ -122,17 +140,32 @@ final class ResultPage {
               sendFailure(failure);
             }
           }
-        });
+        };
+    if (remoteSource == null) {
+      recordReader.readRecords(
+          candidates.stream().mapToLong(SearchCandidate::position).toArray(),
+          candidates.stream().mapToInt(SearchCandidate::size).toArray(),
+          candidates.stream().mapToInt(SearchCandidate::checksum).toArray(),
+          candidates.size(),
+          callback);
+    } else {
+      List<Long> offsets = candidates.stream().map(SearchCandidate::offset).toList();
+      queues.getRemoteHistory().readRecords(remoteSource, offsets, find.queueId(), callback);
+    }
   }
 
   void sendFailure(IOException failure) {
-    completionListener.run();
     // A record that expired during the search is no candidate when the client retries.
-    request.sendError(
-        failure instanceof LogRangeException
+    sendError(
+        failure instanceof LogRangeException || failure instanceof RemoteIndex.UnavailableException
             ? ErrorCode.REPLICA_UNAVAILABLE
             : ErrorCode.STORAGE_FAILURE,
         String.valueOf(failure.getMessage()));
+  }
+
+  void sendError(ErrorCode errorCode, String message) {
+    completionListener.run();
+    request.sendError(errorCode, message);
   }
 
   private void sendResponse(Page<FoundMessage> page) {
@@ -148,22 +181,42 @@ final class ResultPage {
       if (messages.size() == getMaxCount() || deliveryBytes >= MAX_BYTES) {
         return new Page<>(messages, candidate.cursor());
       }
+      int queueId = findQueue(candidate, records, index);
       // The time range of a search by position only selects the timer bucket.
-      if (find.filter().position() != MessageFilter.ANY
-          || latePositions.contains(candidate.position())
-          || find.filter().matchesTime(MessageFilter.getTimeMs(records, index))) {
-        messages.add(describeMessage(candidate, records, index));
+      if (queues.findTopic(queueId) != null
+          && (find.filter().position() != MessageFilter.ANY
+              || lateOffsets.contains(candidate.offset())
+              || find.filter().matchesTime(MessageFilter.getTimeMs(records, index)))) {
+        messages.add(describeMessage(candidate, queueId, records, index));
         deliveryBytes += messages.getLast().deliveries().size() * ESTIMATED_DELIVERY_BYTES;
       }
-      index += candidate.size();
+      index += MessageRecord.getSize(records, index);
     }
     return new Page<>(messages, next);
   }
 
-  private FoundMessage describeMessage(SearchCandidate candidate, ByteBuf records, int index) {
+  private int findQueue(SearchCandidate candidate, ByteBuf records, int index) {
+    return candidate.state() == MessageState.VISIBLE
+        ? find.queueId()
+        : queues.resolveQueue(
+            MessageRecord.getQueueId(records, index),
+            candidate.position(),
+            MessageRecord.getKeyHash(records, index));
+  }
+
+  private FoundMessage describeMessage(
+      SearchCandidate candidate, int queueId, ByteBuf records, int index) {
+    ByteBuf record = records.slice(index, MessageRecord.getSize(records, index));
+    if (MessageRecord.getQueueId(record, 0) != queueId) {
+      record = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(record));
+      MessageRecord.setQueueId(record, 0, queueId);
+    }
     int omittedBytes =
         Math.max(0, MessageRecord.getBodyLength(records, index) - find.maxBodyBytes());
-    long id = recordIds.toId(candidate.position());
+    long id =
+        remoteSource == null
+            ? recordIds.toId(candidate.position())
+            : Objects.requireNonNull(RecordOrigin.findOrigin(record, 0)).recordId();
     return new FoundMessage(
         candidate.state(),
         id,
@@ -177,6 +230,6 @@ final class ResultPage {
                 request.connection().getPrincipal(),
                 find.consumerGroup())
             : List.of(),
-        ByteBufUtil.getBytes(records, index, candidate.size() - omittedBytes));
+        ByteBufUtil.getBytes(record, 0, record.readableBytes() - omittedBytes));
   }
 }

@@ -62,7 +62,7 @@ public final class OffsetSearch {
   }
 
   /** As the other overload, for any id that the store knows. */
-  static void findOffset(
+  public static void findOffset(
       QueueIndexStore indexStore,
       int queueId,
       long visiblePosition,

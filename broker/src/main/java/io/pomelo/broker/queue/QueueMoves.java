@@ -3,6 +3,7 @@ package io.pomelo.broker.queue;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.GivenUpQueues.GivenUpQueue;
 import io.pomelo.broker.queue.HiddenQueues.HiddenQueue;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.history.HistoryId;
 import io.pomelo.protocol.history.HistorySource;
 import io.pomelo.protocol.memory.MemoryUse;
@@ -73,6 +74,13 @@ public final class QueueMoves {
 
   public boolean isHidden(int queueId) {
     return hiddenQueues.findQueue(queueId) != null;
+  }
+
+  /** Returns whether a move has taken the queue away, as long as its row is not reused. */
+  public boolean hasLeft(int queueId) {
+    return context.log().getFormatVersion() >= FormatVersion.V4
+        && queues.findTopic(queueId) == null
+        && queues.getSeals().isSealed(queueId);
   }
 
   public List<Integer> listHiddenQueueIds() {

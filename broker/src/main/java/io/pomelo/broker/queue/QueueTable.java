@@ -126,8 +126,7 @@ public final class QueueTable implements BrokerComponent {
     lineages = new QueueLineages(checkpoint);
     moves = new QueueMoves(context, checkpoint, this, indexStore);
     timeSearch =
-        new TimeSearch(
-            indexStore, new LogTimeSearch(timeline, context.recordReader()), remoteHistory);
+        new TimeSearch(this, new LogTimeSearch(timeline, context.recordReader()), remoteHistory);
     prefixCutoffs = new PrefixCutoffs(indexStore, timeSearch);
     counter = new MessageCounter(this, indexStore);
     offsetEpochs = new OffsetEpochTable(checkpoint);

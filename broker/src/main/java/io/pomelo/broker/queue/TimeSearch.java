@@ -14,12 +14,14 @@ import java.util.function.LongConsumer;
  * Each method calls one of its handlers, possibly before it returns.
  */
 public final class TimeSearch {
+  private final QueueTable queues;
   private final QueueIndexStore indexStore;
   private final LogTimeSearch logSearch;
   private final RemoteHistory remoteHistory;
 
-  TimeSearch(QueueIndexStore indexStore, LogTimeSearch logSearch, RemoteHistory remoteHistory) {
-    this.indexStore = indexStore;
+  TimeSearch(QueueTable queues, LogTimeSearch logSearch, RemoteHistory remoteHistory) {
+    this.queues = queues;
+    indexStore = queues.getIndexStore();
     this.logSearch = logSearch;
     this.remoteHistory = remoteHistory;
   }
@@ -40,7 +42,7 @@ public final class TimeSearch {
       Consumer<IOException> onFailure) {
     PrefixScale prefix = indexStore.getLayout(queueId).prefix();
     if (prefix == null) {
-      OffsetSearch.findOffset(indexStore, queueId, visiblePosition, onFound, onFailure);
+      findOwnOffset(queueId, visiblePosition, onFound, onFailure);
       return;
     }
     findPrefixOffset(
@@ -50,12 +52,8 @@ public final class TimeSearch {
           if (offset < prefix.endOffset()) {
             onFound.accept(offset);
           } else {
-            OffsetSearch.findOffset(
-                indexStore,
-                queueId,
-                Math.max(visiblePosition, prefix.getEndPosition()),
-                onFound,
-                onFailure);
+            findOwnOffset(
+                queueId, Math.max(visiblePosition, prefix.getEndPosition()), onFound, onFailure);
           }
         },
         onFailure);
@@ -69,6 +67,15 @@ public final class TimeSearch {
       onFound.accept(prefix == null ? 0 : prefix.endOffset());
     } else {
       searchParts(queueId, timeMs, 0, onFound, onFailure);
+    }
+  }
+
+  private void findOwnOffset(
+      int queueId, long visiblePosition, LongConsumer onFound, Consumer<IOException> onFailure) {
+    if (queues.findTopic(queueId) == null) {
+      OffsetSearch.findOffset(indexStore, queueId, visiblePosition, onFound, onFailure);
+    } else {
+      OffsetSearch.findOffset(queues, queueId, visiblePosition, onFound, onFailure);
     }
   }
 

@@ -6,7 +6,6 @@ import io.pomelo.client.MessageAdmin;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.MessageSearch;
-import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.protocol.ErrorCode;
@@ -19,9 +18,7 @@ import io.pomelo.protocol.inspection.CountTimersRequest;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.FindMessagesRequest.Source;
-import io.pomelo.protocol.inspection.LocateMessageRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
-import io.pomelo.protocol.inspection.MessageLocation;
 import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.inspection.TimerCount;
 import io.pomelo.protocol.metadata.ClusterMetadata;
@@ -33,7 +30,6 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -215,30 +211,9 @@ public final class ClusterMessageAdmin implements MessageAdmin {
           "message id '" + messageId + "' does not have the form CLUSTER-GROUP-POSITION");
     }
     if (!id.belongsTo(view.getMetadata())) {
-      throw newNotFoundException(id, "the id belongs to another cluster");
+      throw MessageLookup.newNotFoundException(id, "the id belongs to another cluster");
     }
-    return requests
-        .sendRequest(
-            id.groupId(),
-            new Call<>(
-                FrameType.LOCATE_MESSAGE,
-                new LocateMessageRequest(id.position()),
-                MessageLocation::decode))
-        .exceptionallyCompose(
-            failure ->
-                CompletableFuture.failedFuture(
-                    failure instanceof PomeloException e
-                            && e.getErrorCode() == ErrorCode.MESSAGE_NOT_FOUND
-                        ? newNotFoundException(id, e.getMessage())
-                        : failure))
-        .thenCompose(location -> searchLocation(view, id, location, maxBodyBytes))
-        .thenApply(
-            found ->
-                found.orElseThrow(
-                    () ->
-                        newNotFoundException(
-                            id,
-                            "it has expired, was cancelled or rolled back, or the id is wrong")));
+    return new MessageLookup(requests, view, id, consumerGroup, maxBodyBytes).findMessage();
   }
 
   MessageSearch createSearch(
@@ -261,47 +236,6 @@ public final class ClusterMessageAdmin implements MessageAdmin {
                     view -> createReaders(view, query, sources, requestEditor, includesLookupKeys)),
         condition.and(
             message -> query.key().isEmpty() || KeysProperty.hasKey(message, query.key())));
-  }
-
-  private CompletableFuture<Optional<MessageDetails>> searchLocation(
-      MetadataLookup view, MessageId id, MessageLocation location, int maxBodyBytes) {
-    // The due time limits the search to one bucket, and to the queue's entries since then.
-    boolean isDelayed = location.deliverAtMs() > 0 && location.deliverAtMs() < Long.MAX_VALUE;
-    // A search of all topics would need the permission to consume all of them.
-    int topicId =
-        view.getMetadata().listTopics().stream()
-            .filter(topic -> topic.findQueue(id.groupId(), location.queueId()) != null)
-            .mapToInt(TopicMetadata::topicId)
-            .findFirst()
-            .orElse(MessageFilter.ANY);
-    MessageFilter filter =
-        new MessageFilter(
-            topicId,
-            KeyHash.NO_KEY,
-            id.position(),
-            isDelayed ? location.deliverAtMs() : 0,
-            isDelayed ? location.deliverAtMs() + 1 : Long.MAX_VALUE);
-    CompletableFuture<Optional<MessageDetails>> result =
-        CompletableFuture.completedFuture(Optional.empty());
-    for (Source source : Source.values()) {
-      if (isDelayed || source != Source.TIMERS) {
-        result =
-            result.thenCompose(
-                found ->
-                    found.isPresent()
-                        ? CompletableFuture.completedFuture(found)
-                        : createReader(
-                                view,
-                                id.groupId(),
-                                source,
-                                location.queueId(),
-                                filter,
-                                maxBodyBytes,
-                                UnaryOperator.identity())
-                            .readFirstMessage());
-      }
-    }
-    return result;
   }
 
   private CompletableFuture<List<SourceReader>> createReaders(
@@ -460,10 +394,5 @@ public final class ClusterMessageAdmin implements MessageAdmin {
               target.count() + count.count()));
     }
     return List.copyOf(merged);
-  }
-
-  private static PomeloException newNotFoundException(MessageId id, String reason) {
-    return new PomeloException(
-        ErrorCode.MESSAGE_NOT_FOUND, "message " + id + " was not found: " + reason);
   }
 }

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.FindMessagesRequest.Source;
 import io.pomelo.protocol.inspection.FoundMessage;
@@ -30,7 +31,7 @@ final class SourceReader {
   private final ArrayDeque<MessageDetails> buffer = new ArrayDeque<>(1);
   private int pageSize;
 
-  /** Ignores the cursor and the page size of {@code template}. */
+  /** Ignores the page size of {@code template}. */
   SourceReader(
       LeaderRequests requests, MetadataLookup view, int groupId, FindMessagesRequest template) {
     this.view = view;
@@ -41,7 +42,9 @@ final class SourceReader {
             requests,
             groupId,
             FrameType.FIND_MESSAGES,
-            cursor -> template.withPage(cursor, pageSize),
+            cursor ->
+                template.withPage(
+                    cursor.equals(Cursor.START) ? template.cursor() : cursor, pageSize),
             FoundMessage::decode);
   }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.record.RecordOrigin;
 import java.util.List;
 
 /**
@@ -154,7 +155,9 @@ public record FindMessagesRequest(
   /** Checks the fields that a reference has, so that no other record must be read. */
   public boolean matchesReference(long position, int shortKeyHash, int size) {
     return filter.matchesReference(position, shortKeyHash)
-        && (recordSizes.isEmpty() || recordSizes.contains(size));
+        && (recordSizes.isEmpty()
+            || recordSizes.contains(size)
+            || recordSizes.contains(size - RecordOrigin.PROPERTY_SIZE));
   }
 
   public static FindMessagesRequest decode(ByteBuf buffer) {

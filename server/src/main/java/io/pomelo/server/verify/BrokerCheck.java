@@ -16,11 +16,15 @@ import io.pomelo.storage.compaction.ScanStatus;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.index.RowReaders;
+import io.pomelo.storage.index.StoredRows;
 import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.repair.Findings;
 import io.pomelo.storage.repair.Findings.Invariant;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Checks the broker state of the newest checkpoint against the log. All checksums must be valid.
@@ -39,10 +43,15 @@ final class BrokerCheck {
 
   private final long replayStartPosition;
 
+  private final StoredRows storedRows;
+
+  /** An entry that the children of a split share is checked once, for any that reads it. */
+  private final List<RowReaders> readersByRow;
+
   private final IndexDigests storedDigests;
   private final IndexDigests replayedDigests;
 
-  /** For each queue, the offset after the last entry that a repair has marked as expired. */
+  /** For each row, the stored offset after the last entry that a repair has marked as expired. */
   private final long[] firstComparedOffsets;
 
   private final IndexEntries replayedEntry = new IndexEntries(1);
@@ -58,20 +67,27 @@ final class BrokerCheck {
             ? StoredCheckpoint.EMPTY
             : replica.getCheckpoints().getFirst();
     replayStartPosition = replayStart.getAppliedPosition();
-    storedDigests = new IndexDigests(storedQueues.getRowLimit());
-    replayedDigests = new IndexDigests(storedQueues.getRowLimit());
-    firstComparedOffsets = new long[storedQueues.getRowLimit()];
+    storedRows = storedQueues.getIndexStore().getStoredRows();
+    int rowCount = Math.max(storedQueues.getRowLimit(), storedRows.getRowLimit());
+    readersByRow = IntStream.range(0, rowCount).mapToObj(storedRows::findReaders).toList();
+    storedDigests = new IndexDigests(rowCount);
+    replayedDigests = new IndexDigests(rowCount);
+    firstComparedOffsets = new long[rowCount];
   }
 
   /** Checks every reference against its record, and returns their count. */
   long checkReferences(Scratch scratch) throws IOException {
     ReferenceSorter sorter = new ReferenceSorter(scratch);
-    for (int row = 0; row < storedQueues.getRowLimit(); row++) {
-      int queueId = storedQueues.getQueueId(row);
-      storedQueues
-          .getIndexStore()
-          .visitEntries(queueId, entries -> collectEntries(queueId, entries, sorter));
+    for (int row = 0; row < readersByRow.size(); row++) {
+      int visitedRow = row;
+      storedRows.visitEntries(row, entries -> collectEntries(visitedRow, entries, sorter));
     }
+    storedRows.visitImportedEntries(
+        (readers, entries) -> {
+          for (int i = 0; i < entries.getCount(); i++) {
+            tryAddReference(readers, entries, i, sorter);
+          }
+        });
     stored
         .getTimers()
         .visitTimers(
@@ -94,28 +110,35 @@ final class BrokerCheck {
     return sorter.getReferenceCount();
   }
 
-  private void collectEntries(int queueId, EntryBatch entries, ReferenceSorter sorter) {
+  private void collectEntries(int row, EntryBatch entries, ReferenceSorter sorter) {
     for (int i = 0; i < entries.getCount(); i++) {
-      long offset = entries.getFirstOffset() + i;
       long visiblePosition = entries.getAttribute(i);
       if (visiblePosition == 0) {
-        firstComparedOffsets[QueueIds.getRow(queueId)] = offset + 1;
-        storedDigests.clearQueue(queueId);
-      } else if (visiblePosition >= storedQueues.getExpiredPosition(queueId)) {
-        sorter.addReference(
-            new Reference(
-                entries.getPosition(i),
-                entries.getSize(i),
-                entries.getChecksum(i),
-                queueId,
-                entries.getTagHash(i),
-                entries.getStoredKeyHash(i),
-                offset));
-        if (visiblePosition > replayStartPosition) {
-          storedDigests.addEntry(queueId, entries, i);
-        }
+        firstComparedOffsets[row] = entries.getFirstOffset() + i + 1;
+        storedDigests.clearRow(row);
+      } else if (tryAddReference(readersByRow.get(row), entries, i, sorter)
+          && visiblePosition > replayStartPosition) {
+        storedDigests.addEntry(row, entries, i);
       }
     }
+  }
+
+  /** Returns false if the entry has expired in all queues. */
+  private static boolean tryAddReference(
+      RowReaders readers, EntryBatch entries, int index, ReferenceSorter sorter) {
+    RowReaders.Reader reader = readers.findReader(entries, index);
+    if (reader != null) {
+      sorter.addReference(
+          new Reference(
+              entries.getPosition(index),
+              entries.getSize(index),
+              entries.getChecksum(index),
+              reader.queueId(),
+              entries.getTagHash(index),
+              entries.getStoredKeyHash(index),
+              entries.getFirstOffset() + index - reader.baseOffset()));
+    }
+    return reader != null;
   }
 
   /**
@@ -166,11 +189,16 @@ final class BrokerCheck {
   private void collectReplayedEntry(int queueId, QueueIndexStore index) {
     long offset = index.getEndOffset(queueId) - 1;
     index.readCached(queueId, offset, 1, replayedEntry);
+    replayedEntry.shiftOffsets(index.getBaseOffset(queueId));
     long visiblePosition = replayedEntry.getVisiblePosition(0);
-    if (storedQueues.findTopic(queueId) != null
-        && offset >= firstComparedOffsets[QueueIds.getRow(queueId)]
-        && visiblePosition >= storedQueues.getExpiredPosition(queueId)) {
-      replayedDigests.addEntry(queueId, replayedEntry, 0);
+    int row = QueueIds.getRow(queueId);
+    RowReaders.Reader reader =
+        row < readersByRow.size() ? readersByRow.get(row).findReader(replayedEntry, 0) : null;
+    // A given-up queue has a negative id.
+    if (reader != null
+        && (reader.queueId() < 0 || storedQueues.findTopic(reader.queueId()) != null)
+        && replayedEntry.getFirstOffset() >= firstComparedOffsets[row]) {
+      replayedDigests.addEntry(row, replayedEntry, 0);
     }
     index.discardBefore(queueId, visiblePosition + 1);
     messagesSinceCheckpoint++;
@@ -188,21 +216,21 @@ final class BrokerCheck {
 
   private void compareStates(Broker replayed) {
     QueueIndexStore index = storedQueues.getIndexStore();
-    for (int row = 0; row < storedQueues.getRowLimit(); row++) {
+    for (int row = 0; row < readersByRow.size(); row++) {
       int queueId = storedQueues.getQueueId(row);
       long endOffset = index.getEndOffset(queueId);
       long expectedEndOffset = replayed.getQueues().getIndexStore().getEndOffset(queueId);
-      if (endOffset != expectedEndOffset || !storedDigests.isQueueEqual(queueId, replayedDigests)) {
-        long firstOffset = endOffset - storedDigests.getCount(queueId);
+      if (endOffset != expectedEndOffset || !storedDigests.isRowEqual(row, replayedDigests)) {
+        long firstOffset = endOffset - storedDigests.getCount(row);
         findings.addFinding(
             Invariant.I2,
-            index.locateEntry(queueId, firstOffset),
+            storedRows.locateEntry(row, index.getBaseOffset(queueId) + firstOffset),
             "offsets %d to %d of queue %d differ from the offsets %d to %d that the log publishes from position %d"
                 .formatted(
                     firstOffset,
                     endOffset,
                     queueId,
-                    expectedEndOffset - replayedDigests.getCount(queueId),
+                    expectedEndOffset - replayedDigests.getCount(row),
                     expectedEndOffset,
                     replayStartPosition));
       }

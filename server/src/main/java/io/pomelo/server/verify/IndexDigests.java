@@ -1,11 +1,10 @@
 package io.pomelo.server.verify;
 
-import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.storage.queue.EntryBatch;
 
 /**
- * Summarizes a sequence of entries for each queue, so that two indexes can be compared in little
- * memory.
+ * Summarizes a sequence of entries for each stored row, so that two indexes can be compared in
+ * little memory.
  */
 final class IndexDigests {
   private static final long MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
@@ -18,30 +17,28 @@ final class IndexDigests {
     hashes = new long[rowCount];
   }
 
-  void addEntry(int queueId, EntryBatch entries, int index) {
-    counts[QueueIds.getRow(queueId)]++;
-    addValue(queueId, entries.getFirstOffset() + index);
-    addValue(queueId, entries.getPosition(index));
-    addValue(queueId, entries.getAttribute(index));
-    addValue(queueId, entries.getChecksum(index));
+  void addEntry(int row, EntryBatch entries, int index) {
+    counts[row]++;
+    addValue(row, entries.getFirstOffset() + index);
+    addValue(row, entries.getPosition(index));
+    addValue(row, entries.getAttribute(index));
+    addValue(row, entries.getChecksum(index));
   }
 
-  void clearQueue(int queueId) {
-    counts[QueueIds.getRow(queueId)] = 0;
-    hashes[QueueIds.getRow(queueId)] = 0;
+  void clearRow(int row) {
+    counts[row] = 0;
+    hashes[row] = 0;
   }
 
-  long getCount(int queueId) {
-    return counts[QueueIds.getRow(queueId)];
+  long getCount(int row) {
+    return counts[row];
   }
 
-  boolean isQueueEqual(int queueId, IndexDigests other) {
-    return counts[QueueIds.getRow(queueId)] == other.counts[QueueIds.getRow(queueId)]
-        && hashes[QueueIds.getRow(queueId)] == other.hashes[QueueIds.getRow(queueId)];
+  boolean isRowEqual(int row, IndexDigests other) {
+    return counts[row] == other.counts[row] && hashes[row] == other.hashes[row];
   }
 
-  private void addValue(int queueId, long value) {
-    hashes[QueueIds.getRow(queueId)] =
-        Long.rotateLeft((hashes[QueueIds.getRow(queueId)] ^ value) * MULTIPLIER, Integer.SIZE);
+  private void addValue(int row, long value) {
+    hashes[row] = Long.rotateLeft((hashes[row] ^ value) * MULTIPLIER, Integer.SIZE);
   }
 }

@@ -1,6 +1,7 @@
 package io.pomelo.server.verify;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.queue.EntryBatch;
 import java.nio.ByteBuffer;
@@ -46,11 +47,24 @@ record Reference(
   }
 
   /** Returns whether the intact record at {@code index} has this queue, tag and key. */
-  boolean matchesRecord(ByteBuf records, int index) {
+  boolean matchesRecord(QueueTable queues, ByteBuf records, int index) {
     return offset == HELD_MESSAGE
-        || (MessageRecord.getQueueId(records, index) == queueId
+        || (matchesQueue(queues, records, index)
             && MessageRecord.getTagHash(records, index) == tagHash
             && matchesKeyHash(MessageRecord.getKeyHash(records, index)));
+  }
+
+  /** After a split, a record names an ancestor of its queue, and its key selects the queue. */
+  private boolean matchesQueue(QueueTable queues, ByteBuf records, int index) {
+    int namedQueueId = MessageRecord.getQueueId(records, index);
+    int ownerId =
+        queues.resolveQueue(namedQueueId, position, MessageRecord.getKeyHash(records, index));
+    // A queue that has left is not resolved, and any sibling may report an entry without a hash.
+    return namedQueueId == queueId
+        || ownerId == queueId
+        || (isIndexEntry()
+            && queues.getIndexStore().getLayout(queueId).findPart(offset) != null
+            && (ownerId == QueueTable.NO_QUEUE || !EntryBatch.hasRoutingHash(checksum, keyHash)));
   }
 
   private boolean matchesKeyHash(long recordKeyHash) {

@@ -70,7 +70,7 @@ final class ReferenceCheck {
       return;
     }
     for (Reference reference : references) {
-      if (!reference.matchesRecord(records, records.readerIndex())) {
+      if (!reference.matchesRecord(broker.getQueues(), records, records.readerIndex())) {
         addFinding(Invariant.I1, reference, "points at a record with another queue, tag or key");
       }
       records.skipBytes(reference.size());

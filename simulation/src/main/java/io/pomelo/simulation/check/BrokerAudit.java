@@ -9,7 +9,9 @@ import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.index.IndexPart;
 import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.index.RemoteIndex;
 import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
 import java.util.HashMap;
@@ -103,6 +105,10 @@ final class BrokerAudit {
     long offset =
         Math.max(store.getStartOffset(queueId), nextOffsetsByQueueId.getOrDefault(queueId, 0L));
     while (offset < store.getEndOffset(queueId)) {
+      if (store.getLayout(queueId).findPart(offset) instanceof IndexPart.Remote remote) {
+        offset = remote.endOffset();
+        continue;
+      }
       if (!store.readCached(queueId, offset, READ_ENTRY_COUNT, cachedEntries)) {
         isReading = true;
         store.readEntries(queueId, offset, READ_ENTRY_COUNT, new DiskRead(queueId, offset));
@@ -115,6 +121,9 @@ final class BrokerAudit {
 
   private void checkEntries(int queueId, IndexEntries entries) {
     nextOffsetsByQueueId.put(queueId, entries.getEndOffset());
+    if (broker.getQueues().getIndexStore().getLayout(queueId).filter() != null) {
+      history.recordSplitQueue(queueId);
+    }
     history.checkIndexEntries(machine, queueId, entries);
     long limit = getApplyLimit(replica.getStatus());
     // A flipped bit can shorten the log below the checkpoint. The replica then serves no reads.
@@ -162,7 +171,8 @@ final class BrokerAudit {
     public void onFailure(IOException failure) {
       isReading = false;
       nextOffsetsByQueueId.put(queueId, offset + READ_ENTRY_COUNT);
-      if (!machine.isInjectedFailure(failure)) {
+      if (!machine.isInjectedFailure(failure)
+          && !(failure instanceof RemoteIndex.UnavailableException)) {
         kernel.failRun(
             "I3: "
                 + machine

@@ -8,8 +8,10 @@ import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.storage.index.IndexEntries;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What the replicas of one broker group have shown so far. The first observation binds all later
@@ -25,6 +27,8 @@ final class GroupHistory {
   private final Map<Long, Map<String, Long>> digestsByPosition = new HashMap<>();
   private final Map<Slot, IndexEntry> entriesBySlot = new HashMap<>();
   private final Map<Long, Slot> slotsByPosition = new HashMap<>();
+
+  private final Set<Integer> splitQueueIds = new HashSet<>();
 
   /** Includes those of stopped brokers, which may have served a repair. */
   private final List<QueueTable> queueTables = new ArrayList<>();
@@ -78,11 +82,18 @@ final class GroupHistory {
         });
   }
 
+  void recordSplitQueue(int queueId) {
+    splitQueueIds.add(queueId);
+  }
+
   void checkIndexEntries(Machine machine, int queueId, IndexEntries entries) {
     for (int index = 0; index < entries.getCount(); index++) {
       Slot slot = new Slot(queueId, entries.getFirstOffset() + index);
       if (entries.getVisiblePosition(index) == 0) {
         checkZeroedEntry(machine, slot);
+        continue;
+      }
+      if (!entries.isPresent(index) || entries.findRemoteSource() != null) {
         continue;
       }
       IndexEntry entry =
@@ -95,7 +106,12 @@ final class GroupHistory {
               entries.getVisiblePosition(index));
       IndexEntry expectedEntry = entriesBySlot.computeIfAbsent(slot, _ -> entry);
       Slot expectedSlot = slotsByPosition.computeIfAbsent(entry.position(), _ -> slot);
-      if (!entry.equals(expectedEntry) || !slot.equals(expectedSlot)) {
+      // The child of a split has the record at the same offset as its parent had.
+      boolean isShared =
+          slot.offset() == expectedSlot.offset()
+              && (splitQueueIds.contains(queueId)
+                  || splitQueueIds.contains(expectedSlot.queueId()));
+      if (!entry.equals(expectedEntry) || !(slot.equals(expectedSlot) || isShared)) {
         kernel.failRun(
             "I2: "
                 + machine

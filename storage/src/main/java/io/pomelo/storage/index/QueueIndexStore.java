@@ -4,7 +4,6 @@ import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.log.RecordReader;
-import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.QueueKind;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.queue.QueueStoreContext;
@@ -127,25 +126,12 @@ public final class QueueIndexStore {
     return imported.getRepairableStore();
   }
 
-  /**
-   * Passes the entries of the queue's own row to {@code visitor}, as {@link
-   * QueueStore#visitEntries} specifies.
-   */
-  public void visitEntries(int queueId, Consumer<EntryBatch> visitor) throws IOException {
-    long baseOffset = getBaseOffset(queueId);
-    int row = QueueIds.getRow(queueId);
-    queues.visitEntries(
-        row,
-        queues.getStartOffset(row),
-        entries -> {
-          entries.shiftOffsets(-baseOffset);
-          visitor.accept(entries);
-          entries.shiftOffsets(baseOffset);
-        });
-  }
-
   /** See {@link QueueStore#locateEntry}. */
   public Path locateEntry(int queueId, long offset) {
+    if (layouts.getLayout(queueId).findPart(offset) instanceof IndexPart.Local part) {
+      return (part instanceof IndexPart.Imported ? imported : queues)
+          .locateEntry(part.row(), part.baseOffset() + offset);
+    }
     return queues.locateEntry(QueueIds.getRow(queueId), getBaseOffset(queueId) + offset);
   }
 
@@ -407,7 +393,8 @@ public final class QueueIndexStore {
     imported.close();
   }
 
-  private long getBaseOffset(int queueId) {
+  /** Returns what an offset of the queue's own index differs by from the stored one. */
+  public long getBaseOffset(int queueId) {
     return rows.getBaseOffset(QueueIds.getRow(queueId));
   }
 

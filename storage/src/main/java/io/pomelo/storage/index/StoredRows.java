@@ -7,6 +7,7 @@ import io.pomelo.storage.queue.EntryCursor;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.queue.RetainedRange;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -69,6 +70,11 @@ public final class StoredRows {
   /** Passes the entries of {@code row} with their stored offsets. This call blocks. */
   public void visitEntries(int row, Consumer<EntryBatch> visitor) throws IOException {
     queues.visitEntries(row, queues.getStartOffset(row), visitor);
+  }
+
+  /** See {@link QueueStore#locateEntry}. */
+  public Path locateEntry(int row, long storedOffset) {
+    return queues.locateEntry(row, storedOffset);
   }
 
   /** Passes all imported entries with their stored offsets. This call blocks. */

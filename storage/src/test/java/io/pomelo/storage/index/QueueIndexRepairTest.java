@@ -212,25 +212,30 @@ class QueueIndexRepairTest {
     /** Returns the checksum and the key hash of each entry of queue 0. */
     List<Long> listHashes() throws IOException {
       List<Long> hashes = new ArrayList<>();
-      index.visitEntries(
-          0,
-          entries ->
-              IntStream.range(0, entries.getCount())
-                  .forEach(
-                      i ->
-                          hashes.addAll(
-                              List.of(
-                                  (long) entries.getChecksum(i), entries.getStoredKeyHash(i)))));
+      index
+          .getStoredRows()
+          .visitEntries(
+              0,
+              entries ->
+                  IntStream.range(0, entries.getCount())
+                      .forEach(
+                          i ->
+                              hashes.addAll(
+                                  List.of(
+                                      (long) entries.getChecksum(i),
+                                      entries.getStoredKeyHash(i)))));
       return hashes;
     }
 
     List<Long> listPositions() throws IOException {
       List<Long> positions = new ArrayList<>();
-      index.visitEntries(
-          0,
-          entries ->
-              IntStream.range(0, entries.getCount())
-                  .forEach(i -> positions.add(entries.getAttribute(i))));
+      index
+          .getStoredRows()
+          .visitEntries(
+              0,
+              entries ->
+                  IntStream.range(0, entries.getCount())
+                      .forEach(i -> positions.add(entries.getAttribute(i))));
       return positions;
     }
   }

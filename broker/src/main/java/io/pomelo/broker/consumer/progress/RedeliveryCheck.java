@@ -51,6 +51,7 @@ final class RedeliveryCheck implements QueueIndexStore.ReadCallback {
     QueueOffset target = uncheckedOffsets.remove();
     if (entries.getCount() == 0
         || entries.getFirstOffset() != target.offset()
+        || !entries.isPresent(0)
         || queueTable.findTopic(target.queueId()) == null
         || entries.getVisiblePosition(0) < queueTable.getExpiredPosition(target.queueId())) {
       refuseExpired(target);

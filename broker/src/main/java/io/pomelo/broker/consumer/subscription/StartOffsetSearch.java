@@ -4,11 +4,14 @@ import io.pomelo.broker.consumer.subscription.SubscriptionMerger.Effect;
 import io.pomelo.broker.consumer.subscription.SubscriptionMerger.Plan;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.LogTimeSearch;
-import io.pomelo.broker.queue.OffsetSearch;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.storage.index.PrefixScale;
+import io.pomelo.storage.index.RemoteIndex;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.PrimitiveIterator;
@@ -21,16 +24,22 @@ public final class StartOffsetSearch {
   private static final Logger LOGGER = LoggerFactory.getLogger(StartOffsetSearch.class);
   private static final int QUEUES_PER_POLL = 1024;
   private static final int MAX_ACTIVE_SEARCHES = 8;
+  private static final long RETRY_INTERVAL_MS = 200;
 
   private final BrokerContext context;
   private final QueueTable queueTable;
   private final Plan plan;
+  private final long startMs;
   private final PrimitiveIterator.OfInt queueIds;
   private final List<QueueOffset> offsets = new ArrayList<>();
 
   /** Negative until it is known. */
   private long startPosition = -1;
 
+  /** The queues whose remote prefix was unavailable. */
+  private final Deque<Integer> failedQueueIds = new ArrayDeque<>();
+
+  private long retryAtMs;
   private int activeSearchCount;
 
   /** Finds the first messages that became visible since {@code startMs}; 0 selects all. */
@@ -38,6 +47,7 @@ public final class StartOffsetSearch {
     this.context = context;
     this.queueTable = queueTable;
     this.plan = plan;
+    this.startMs = startMs;
     queueIds =
         Objects.requireNonNull(queueTable.findTopicById(plan.merged().id().topicId()))
             .listQueues(context.groupId())
@@ -69,7 +79,15 @@ public final class StartOffsetSearch {
       }
       searchQueue(queueIds.nextInt());
     }
-    return startPosition >= 0 && !queueIds.hasNext() && activeSearchCount == 0;
+    while (!failedQueueIds.isEmpty()
+        && activeSearchCount < MAX_ACTIVE_SEARCHES
+        && context.clock().getMonotonicMs() >= retryAtMs) {
+      searchQueue(failedQueueIds.remove());
+    }
+    return startPosition >= 0
+        && !queueIds.hasNext()
+        && failedQueueIds.isEmpty()
+        && activeSearchCount == 0;
   }
 
   public Plan getPlan() {
@@ -87,13 +105,17 @@ public final class StartOffsetSearch {
   private void searchQueue(int queueId) {
     findOffset(
         queueId,
+        startMs,
         startPosition,
         offset -> {
-          if (plan.effect() == Effect.CREATE) {
+          PrefixScale prefix = queueTable.getIndexStore().getLayout(queueId).prefix();
+          // This group does not know what the subscription has skipped before a move.
+          if (plan.effect() == Effect.CREATE || (prefix != null && offset < prefix.endOffset())) {
             offsets.add(new QueueOffset(queueId, offset));
           } else {
             findOffset(
                 queueId,
+                Long.MAX_VALUE,
                 plan.localStartPosition(),
                 localOffset -> {
                   // A queue that has skipped nothing is not replayed.
@@ -105,27 +127,36 @@ public final class StartOffsetSearch {
         });
   }
 
-  private void findOffset(int queueId, long visiblePosition, LongConsumer resultHandler) {
+  /** {@code timeMs} applies to the prefix of a moved queue, and the position to the rest. */
+  private void findOffset(
+      int queueId, long timeMs, long visiblePosition, LongConsumer resultHandler) {
     if (queueTable.findTopic(queueId) == null) {
       return;
     }
     activeSearchCount++;
-    OffsetSearch.findOffset(
-        queueTable,
-        queueId,
-        Math.max(visiblePosition, queueTable.getExpiredPosition(queueId)),
-        offset -> {
-          activeSearchCount--;
-          resultHandler.accept(offset);
-        },
-        failure -> {
-          activeSearchCount--;
-          offsets.add(new QueueOffset(queueId, 0));
-          LOGGER.warn(
-              "Consumer group {} starts at the earliest message of queue {}, whose index is unreadable: {}",
-              plan.merged().id().consumerGroup(),
-              queueId,
-              failure.getMessage());
-        });
+    queueTable
+        .getTimeSearch()
+        .findOffset(
+            queueId,
+            timeMs,
+            Math.max(visiblePosition, queueTable.getExpiredPosition(queueId)),
+            offset -> {
+              activeSearchCount--;
+              resultHandler.accept(offset);
+            },
+            failure -> {
+              activeSearchCount--;
+              if (failure instanceof RemoteIndex.UnavailableException) {
+                failedQueueIds.add(queueId);
+                retryAtMs = context.clock().getMonotonicMs() + RETRY_INTERVAL_MS;
+                return;
+              }
+              offsets.add(new QueueOffset(queueId, 0));
+              LOGGER.warn(
+                  "Consumer group {} starts at the earliest message of queue {}, whose index is unreadable: {}",
+                  plan.merged().id().consumerGroup(),
+                  queueId,
+                  failure.getMessage());
+            });
   }
 }

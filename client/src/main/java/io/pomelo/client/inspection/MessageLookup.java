@@ -1,0 +1,182 @@
+package io.pomelo.client.inspection;
+
+import io.pomelo.client.MessageDetails;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.MessageId;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.Cursor;
+import io.pomelo.protocol.inspection.FindMessagesRequest;
+import io.pomelo.protocol.inspection.FindMessagesRequest.Source;
+import io.pomelo.protocol.inspection.LocateMessageRequest;
+import io.pomelo.protocol.inspection.MessageFilter;
+import io.pomelo.protocol.inspection.MessageLocation;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds one message by its id: in the group that issued the id, and then in those that have taken
+ * over a shard of it.
+ */
+final class MessageLookup {
+  private final LeaderRequests requests;
+  private final MetadataLookup view;
+  private final MessageId id;
+  private final String consumerGroup;
+  private final int maxBodyBytes;
+  private final Deque<Integer> groupIds = new ArrayDeque<>();
+
+  /** Why a group that may have the message gave no answer. */
+  private @Nullable Throwable failure;
+
+  private @Nullable String reason;
+
+  MessageLookup(
+      LeaderRequests requests,
+      MetadataLookup view,
+      MessageId id,
+      String consumerGroup,
+      int maxBodyBytes) {
+    this.requests = requests;
+    this.view = view;
+    this.id = id;
+    this.consumerGroup = consumerGroup;
+    this.maxBodyBytes = maxBodyBytes;
+    if (view.getMetadata().getTopology().findGroup(id.groupId()) != null) {
+      groupIds.add(id.groupId());
+    }
+    groupIds.addAll(view.getMetadata().getShards().listLaterOwners(id.groupId()));
+  }
+
+  static PomeloException newNotFoundException(MessageId id, String reason) {
+    return new PomeloException(
+        ErrorCode.MESSAGE_NOT_FOUND, "message " + id + " was not found: " + reason);
+  }
+
+  CompletableFuture<MessageDetails> findMessage() {
+    Integer groupId = groupIds.poll();
+    if (groupId == null) {
+      return CompletableFuture.failedFuture(
+          failure != null
+              ? failure
+              : newNotFoundException(
+                  id,
+                  reason != null
+                      ? reason
+                      : "it has expired, was cancelled or rolled back, or the id is wrong"));
+    }
+    return requests
+        .sendRequest(
+            groupId,
+            new Call<>(
+                FrameType.LOCATE_MESSAGE,
+                new LocateMessageRequest(id.position(), id.groupId()),
+                MessageLocation::decode))
+        .thenCompose(location -> searchLocation(groupId, location))
+        .exceptionally(this::recordFailure)
+        .thenCompose(
+            found -> found.map(CompletableFuture::completedFuture).orElseGet(this::findMessage));
+  }
+
+  private Optional<MessageDetails> recordFailure(Throwable wrapped) {
+    Throwable cause =
+        wrapped instanceof CompletionException && wrapped.getCause() != null
+            ? wrapped.getCause()
+            : wrapped;
+    if (cause instanceof PomeloException e && e.getErrorCode() == ErrorCode.MESSAGE_NOT_FOUND) {
+      reason = reason == null ? e.getMessage() : reason;
+    } else if (failure == null) {
+      failure = cause;
+    }
+    return Optional.empty();
+  }
+
+  private CompletableFuture<Optional<MessageDetails>> searchLocation(
+      int groupId, MessageLocation location) {
+    if (location.move() instanceof MessageLocation.HandedOver moved) {
+      return searchOwner(moved);
+    }
+    // The due time limits the search to one bucket, and to the queue's entries since then.
+    boolean isDelayed = location.deliverAtMs() > 0 && location.deliverAtMs() < Long.MAX_VALUE;
+    // A search of all topics would need the permission to consume all of them.
+    int topicId =
+        view.findQueue(groupId, location.queueId())
+            .map(queue -> queue.topic().topicId())
+            .orElse(MessageFilter.ANY);
+    MessageFilter filter =
+        new MessageFilter(
+            topicId,
+            KeyHash.NO_KEY,
+            location.move() instanceof MessageLocation.Imported copy
+                ? copy.recordId()
+                : id.position(),
+            isDelayed ? location.deliverAtMs() : 0,
+            isDelayed ? location.deliverAtMs() + 1 : Long.MAX_VALUE);
+    return findFirst(
+        isDelayed ? List.of(Source.values()) : List.of(Source.TRANSACTIONS, Source.QUEUE),
+        source -> readFirstMessage(groupId, source, location.queueId(), filter, Cursor.START));
+  }
+
+  private CompletableFuture<Optional<MessageDetails>> searchOwner(
+      MessageLocation.HandedOver moved) {
+    long routingHash = KeyHash.getRoutingHash(moved.keyHash());
+    List<QueueMetadata> queues =
+        view.getMetadata().listTopics().stream()
+            .filter(topic -> topic.topicId() == moved.topicId())
+            .flatMap(topic -> topic.listQueues().stream())
+            .filter(
+                queue ->
+                    queue.index() == moved.queueIndex()
+                        || (moved.keyHash() != KeyHash.NO_KEY
+                            && queue.hashRange().contains(routingHash)))
+            .toList();
+    MessageFilter filter =
+        new MessageFilter(moved.topicId(), KeyHash.NO_KEY, MessageFilter.ANY, 0, Long.MAX_VALUE);
+    return findFirst(
+        queues,
+        queue ->
+            readFirstMessage(
+                    queue.groupId(),
+                    Source.QUEUE,
+                    queue.queueId(),
+                    filter,
+                    new Cursor(moved.offset(), 0))
+                .thenApply(
+                    found -> found.filter(message -> message.messageId().equals(id.toString()))));
+  }
+
+  private static <T> CompletableFuture<Optional<MessageDetails>> findFirst(
+      List<T> candidates, Function<T, CompletableFuture<Optional<MessageDetails>>> search) {
+    CompletableFuture<Optional<MessageDetails>> result =
+        CompletableFuture.completedFuture(Optional.empty());
+    for (T candidate : candidates) {
+      result =
+          result.thenCompose(
+              found ->
+                  found.isPresent()
+                      ? CompletableFuture.completedFuture(found)
+                      : search.apply(candidate));
+    }
+    return result;
+  }
+
+  private CompletableFuture<Optional<MessageDetails>> readFirstMessage(
+      int groupId, Source source, int queueId, MessageFilter filter, Cursor start) {
+    return new SourceReader(
+            requests,
+            view,
+            groupId,
+            new FindMessagesRequest(source, queueId, filter, start, 0, maxBodyBytes)
+                .withConsumerGroup(consumerGroup))
+        .readFirstMessage();
+  }
+}
