@@ -1,5 +1,6 @@
 package io.pomelo.client.cluster;
 
+import io.pomelo.protocol.metadata.OperationIds;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.frame.FrameType;
@@ -65,13 +66,57 @@ public final class ControllerRequests {
       FrameType type,
       Function<UUID, MetadataChangeRequest> requestFactory,
       Callback<ClusterMetadata> callback) {
-    RandomGenerator random = cluster.getRuntime().getRandom();
-    MetadataChangeRequest request =
-        requestFactory.apply(new UUID(random.nextLong(), random.nextLong()));
-    sendRequest(
-        new Call<>(type, request, MetadataChangeResponse::decode),
-        Callback.of(
-            response -> loadVersion(response.metadataVersion(), callback), callback::onFailure));
+    // An invalid argument is reported without a connection.
+    var unused = requestFactory.apply(new UUID(0, 0));
+    long deadlineNanos = getMonotonicNanos() + timeout.toNanos();
+    cluster
+        .getMetadataCache()
+        .loadAny(timeout, new Change(type, requestFactory, deadlineNanos, callback));
+  }
+
+  private long getMonotonicNanos() {
+    return cluster.getRuntime().getClock().getMonotonicNanos();
+  }
+
+  /** Sends a change that is based on the metadata it is given, and repeats it if that was stale. */
+  private final class Change implements Callback<ClusterMetadata> {
+    private final FrameType type;
+    private final Function<UUID, MetadataChangeRequest> requestFactory;
+    private final long deadlineNanos;
+    private final Callback<ClusterMetadata> callback;
+
+    Change(
+        FrameType type,
+        Function<UUID, MetadataChangeRequest> requestFactory,
+        long deadlineNanos,
+        Callback<ClusterMetadata> callback) {
+      this.type = type;
+      this.requestFactory = requestFactory;
+      this.deadlineNanos = deadlineNanos;
+      this.callback = callback;
+    }
+
+    @Override
+    public void onResponse(ClusterMetadata base) {
+      UUID operationId =
+          OperationIds.createId(base.getVersion(), cluster.getRuntime().getRandom().nextLong());
+      sendRequest(
+          new Call<>(type, requestFactory.apply(operationId), MetadataChangeResponse::decode),
+          Callback.of(
+              response -> loadVersion(response.metadataVersion(), callback), this::onFailure));
+    }
+
+    @Override
+    public void onFailure(RequestException failure) {
+      if (failure.getErrorCode() == ErrorCode.STALE_EPOCH
+          && getMonotonicNanos() - deadlineNanos < 0) {
+        cluster
+            .getMetadataCache()
+            .loadMetadata(List.of(), metadata -> false, metadata -> true, timeout, this);
+      } else {
+        callback.onFailure(failure);
+      }
+    }
   }
 
   /** Call this on the event loop. */

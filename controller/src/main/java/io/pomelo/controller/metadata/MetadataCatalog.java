@@ -59,6 +59,7 @@ public final class MetadataCatalog implements Encodable {
   private final QueuePlacer placer;
   private final TopologyEditor topologyEditor;
   private final SequencedMap<UUID, Long> versionsByOperationId = new LinkedHashMap<>();
+  private final ChangeHistory history = new ChangeHistory();
   private ClusterMetadata metadata;
   private @Nullable UnpublishedMove unpublishedMove;
   private int nextTopicId;
@@ -133,7 +134,11 @@ public final class MetadataCatalog implements Encodable {
     return topologyEditor.isGroupRemoved(groupId);
   }
 
-  public GroupBudgets getBudgets() {
+  public ChangeHistory getHistory() {
+ return history;
+ }
+
+ public GroupBudgets getBudgets() {
     return placer.getBudgets();
   }
 
@@ -172,6 +177,8 @@ public final class MetadataCatalog implements Encodable {
     }
     checkNoUnpublishedMove();
     long previousVersion = metadata.getVersion();
+    boolean hasBaseVersion =
+        formatVersion >= FormatVersion.V4 && history.checkChange(change, previousVersion);
     metadata =
         switch (change) {
           case CreateTopicRequest create -> createTopic(create);
@@ -197,6 +204,13 @@ public final class MetadataCatalog implements Encodable {
         && metadata.getVersion() == previousVersion) {
       // The pending moves are computed once for each version.
       metadata = metadata.changeLayouts(List.of());
+    }
+    if (hasBaseVersion && metadata.getVersion() == previousVersion) {
+      // A change without an effect must supersede the earlier ones too.
+      metadata = metadata.changeLayouts(List.of());
+    }
+    if (formatVersion >= FormatVersion.V4) {
+      history.recordChange(change, previousVersion, metadata.getVersion());
     }
     versionsByOperationId.put(change.operationId(), metadata.getVersion());
     if (versionsByOperationId.size() > MAX_REMEMBERED_OPERATIONS) {

@@ -1,5 +1,10 @@
 package io.pomelo.server.admin;
 
+import java.util.concurrent.ThreadLocalRandom;
+import io.pomelo.protocol.metadata.OperationIds;
+import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.protocol.metadata.TopicSelection;
+import io.pomelo.protocol.metadata.WatchMetadataRequest;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
@@ -70,17 +75,25 @@ public final class NodeReplacement {
   /** Publishes the new address, and returns when the new node votes. */
   public NodeState replaceNode(Duration timeout) throws IOException {
     if (changesAddress()) {
-      UpdateNodeRequest request = new UpdateNodeRequest(UUID.randomUUID(), newNode);
-      Retries.runWithRetries(
-          CONTROLLER_TIMEOUT,
-          () ->
-              view.createClient(
-                      view.fetchGroup(ClusterView.CONTROLLER).getLeader(ClusterView.CONTROLLER))
-                  .sendRequest(FrameType.UPDATE_NODE, request, NodeClient.STATUS_TIMEOUT));
+      Retries.runWithRetries(CONTROLLER_TIMEOUT, this::publishAddress);
     }
     NodeClient client = view.createClient(newNode);
     Retries.runWithRetries(timeout, () -> checkVoting(client.fetchHealth()));
     return NodeState.fromStatus(client.fetchStatus(false));
+  }
+
+  private void publishAddress() throws IOException {
+    NodeClient leader =
+        view.createClient(view.fetchGroup(ClusterView.CONTROLLER).getLeader(ClusterView.CONTROLLER));
+    WatchMetadataRequest versionQuery =
+        new WatchMetadataRequest(view.plan().clusterId(), 0, 0, new TopicSelection(0, List.of()));
+    long baseVersion =
+        MetadataUpdate.decode(
+                leader.sendRequest(FrameType.WATCH_METADATA, versionQuery, NodeClient.STATUS_TIMEOUT))
+            .version();
+    UUID operationId = OperationIds.createId(baseVersion, ThreadLocalRandom.current().nextLong());
+    leader.sendRequest(
+        FrameType.UPDATE_NODE, new UpdateNodeRequest(operationId, newNode), NodeClient.STATUS_TIMEOUT);
   }
 
   static void checkAddressChange(ClusterView view, NodeStatus newStatus) {

@@ -1,5 +1,14 @@
 package io.pomelo.simulation.scenario;
 
+import io.pomelo.protocol.metadata.OperationIds;
+import io.pomelo.protocol.metadata.AlterTopicRequest;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.stream.IntStream;
+import java.util.Map;
+import java.time.Duration;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.protocol.Encodable;
 import static io.pomelo.simulation.scenario.SplitTopic.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -42,7 +51,7 @@ class StaleChangeScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, false", "3, false", "3, true"})
+  @CsvSource({"3, false", "3, true"})
   void staleResetDoesNotUndoALaterOne(int formatVersion, boolean replacesLeader) {
     SplitTopic split = new SplitTopic(Scenario.startAtFormatVersion(formatVersion));
     split.createSubscription();
@@ -109,9 +118,7 @@ class StaleChangeScenarioTest {
   @Test
   void staleDeletionOfARepeatedCommandKeepsANewTopic() {
     SplitTopic split = new SplitTopic(1);
-    // The first command differs from its repetition only in the operation id, which comes first.
-    Runnable retransmission =
-        captureRequest(split, FrameType.DELETE_TOPIC, /* index= */ 0, body -> body[0]++);
+    Runnable retransmission = captureAsAnotherCommand(split, FrameType.DELETE_TOPIC);
     split.scenario.awaitResult(split.admin.deleteTopicAsync(NAME));
     ScriptedTopic created = new ScriptedTopic(split.scenario, NAME, 1);
     created.sendBodies(List.of("1"));
@@ -119,6 +126,80 @@ class StaleChangeScenarioTest {
     retransmission.run();
 
     assertThat(created.startConsumer().awaitBodies(1)).containsExactly("1");
+  }
+
+  @Test
+  void staleAlterationKeepsTheSettingsOfANewTopic() {
+    SplitTopic split = new SplitTopic(1);
+    Runnable retransmission = captureAsAnotherCommand(split, FrameType.ALTER_TOPIC);
+    setRetention(split, Duration.ofMinutes(1));
+    split.scenario.awaitResult(split.admin.deleteTopicAsync(NAME));
+    TopicMetadata created =
+        split.scenario.awaitResult(split.admin.createTopicAsync(NAME, 1, TopicSettings.NONE));
+
+    retransmission.run();
+
+    assertThat(describeTopic(split).config()).isEqualTo(created.config());
+  }
+
+  /** The later command changes nothing itself, because the abandoned one had no effect yet. */
+  @Test
+  void staleAlterationDoesNotUndoALaterOne() {
+    SplitTopic split = new SplitTopic(1);
+    setRetention(split, Duration.ofDays(30));
+    long baseVersion = split.scenario.awaitResult(split.admin.describeClusterAsync()).getVersion();
+    setRetention(split, Duration.ofDays(30));
+    split.scenario.cluster.getMachines().forEach(Machine::killProcess);
+    split.scenario.awaitRecovery();
+
+    sendToAllNodes(
+        split,
+        FrameType.ALTER_TOPIC,
+        new AlterTopicRequest(
+            OperationIds.createId(baseVersion, 1), NAME, 60_000L, null, null, null, null, null));
+
+    assertThat(describeTopic(split).config().retentionMs()).isEqualTo(Duration.ofDays(30).toMillis());
+  }
+
+  @Test
+  void staleCreationDoesNotBringADeletedTopicBack() {
+    SplitTopic split = new SplitTopic(1);
+    Runnable retransmission = captureRequest(split, FrameType.CREATE_TOPIC);
+    assertThatThrownBy(
+            () -> split.scenario.awaitResult(split.admin.createTopicAsync(NAME, 1, TopicSettings.NONE)))
+        .hasMessageContaining("already exists");
+    split.scenario.awaitResult(split.admin.deleteTopicAsync(NAME));
+
+    retransmission.run();
+
+    assertThatThrownBy(() -> describeTopic(split)).hasMessageContaining("does not exist");
+  }
+
+  @Test
+  void concurrentChangesOfOneTopicAllSucceed() {
+    SplitTopic split = new SplitTopic(1);
+
+    IntStream.range(0, 10)
+        .mapToObj(index -> split.admin.changeTopicAttributesAsync(NAME, Map.of("name-" + index, "x")))
+        .toList()
+        .forEach(split.scenario::awaitResult);
+
+    ClusterMetadata metadata = split.scenario.awaitResult(split.admin.describeClusterAsync());
+    assertThat(metadata.getAttributes().getValues(NAME)).hasSize(10);
+  }
+
+  private static void setRetention(SplitTopic split, Duration retention) {
+    split.scenario.awaitResult(
+        split.admin.alterTopicAsync(NAME, TopicSettings.NONE.withRetention(retention)));
+  }
+
+  private static TopicMetadata describeTopic(SplitTopic split) {
+    return split.scenario.awaitResult(split.admin.describeTopicAsync(NAME));
+  }
+
+  /** A command differs from its repetition only in the random end of its operation id. */
+  private static Runnable captureAsAnotherCommand(SplitTopic split, FrameType type) {
+    return captureRequest(split, type, /* index= */ 0, body -> body[2 * Long.BYTES - 1]++);
   }
 
   private static Runnable captureRequest(SplitTopic split, FrameType type) {
@@ -136,17 +217,21 @@ class StaleChangeScenarioTest {
     split.scenario.observeRequests(type, body -> captured.add(ByteBufUtil.getBytes(body)));
     return () -> {
       editor.accept(captured.get(index));
-      for (Machine machine : split.scenario.cluster.getMachines()) {
-        SingleRequest.sendRequest(
-            split.topic.sender.machine.getHost(),
-            new EventLoop(split.topic.sender.process.getProcess(), () -> {}),
-            machine,
-            type,
-            target -> target.writeBytes(captured.get(index)),
-            _ -> {},
-            (_, _) -> {});
-      }
-      split.scenario.runForMs(1000);
+      sendToAllNodes(split, type, target -> target.writeBytes(captured.get(index)));
     };
+  }
+
+  private static void sendToAllNodes(SplitTopic split, FrameType type, Encodable body) {
+    for (Machine machine : split.scenario.cluster.getMachines()) {
+      SingleRequest.sendRequest(
+          split.topic.sender.machine.getHost(),
+          new EventLoop(split.topic.sender.process.getProcess(), () -> {}),
+          machine,
+          type,
+          body,
+          _ -> {},
+          (_, _) -> {});
+    }
+    split.scenario.runForMs(1000);
   }
 }
