@@ -10,7 +10,10 @@
 - **Rejected:** A topology version in each group report. The controller could not have reached a group whose addresses it lacks.
 - **Second case:** No running node knew the added group, because it was down too. The cluster directory still lists it, so the command now refuses to promote the controller until one of its nodes runs
   (`PromoteSurvivorTest#waitsForAnAddedGroupThatOnlyTheClusterDirectoryKnows`).
-- **Open:** With `--server` instead of `--directory`, nothing that the command can read knows such a group, and the cluster continues without it. The group keeps its files and
+- **Third case:** With `--server`, nothing that the command can read knows such a group. Only the operator does, so the command now needs all group ids in `--expect-groups`, and refuses a
+  difference; `--force` does not skip that. The same test covers it.
+- **Elsewhere:** A restore marked the groups that its backup lacks as removed, without a word. It now refuses unless `--abandon-groups` names them (`PartialRestoreTest#groupThatTheBackupLacksStopsServing`).
+- **Open:** A group that the operator has given up keeps its files and
   [refuses clients](restore-added-group-acknowledges-lost-sends.md), but no command adds it again. `TopologyRecoveryTest#groupThatWasDownDuringThePromotionRejoins` shows that, and is
   expected to fail. A later merge was not tried: the controller may have reused the group's topic and queue ids.
 - **Cost:** Each command asks every node for its plan, and waits up to 2 s for silent ones in each round.

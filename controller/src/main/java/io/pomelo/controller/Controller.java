@@ -80,7 +80,7 @@ public final class Controller implements StateMachine, RequestHandler {
     this.catalog =
         section == null ? new MetadataCatalog(initialMetadata) : MetadataCatalog.decode(section);
     catalog.getBudgets().restoreCheckpoint(checkpoint);
- catalog.getHistory().restoreCheckpoint(checkpoint);
+    catalog.getHistory().restoreCheckpoint(checkpoint);
     this.watches = new MetadataWatches(clock, catalog::getMetadataForGroup);
   }
 
@@ -199,7 +199,7 @@ public final class Controller implements StateMachine, RequestHandler {
     catalog.encode(section);
     builder.addSection(CHECKPOINT_SECTION, section);
     catalog.getBudgets().captureCheckpoint(builder);
- catalog.getHistory().captureCheckpoint(builder);
+    catalog.getHistory().captureCheckpoint(builder);
   }
 
   @Override

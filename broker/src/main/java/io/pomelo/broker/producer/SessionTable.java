@@ -86,12 +86,6 @@ public final class SessionTable implements BrokerComponent {
     dispatcher.registerCommandHandler(CommandType.CLOSE_SESSION, this::applyClose);
   }
 
-  /** Returns whether a credential has opened any of the sessions in {@code checkpoint}. */
-  public static boolean hasAuthenticatedSession(Checkpoint checkpoint) {
-    return readSessions(checkpoint).stream()
-        .anyMatch(session -> !session.getCredentialName().isEmpty());
-  }
-
   private static List<ProducerSessionState> readSessions(Checkpoint checkpoint) {
     ByteBuf section = checkpoint.getSection(SECTION);
     return section == null ? List.of() : Wire.readList(section, ProducerSessionState::decode);

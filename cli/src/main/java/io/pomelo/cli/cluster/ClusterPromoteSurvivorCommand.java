@@ -4,10 +4,11 @@ import io.pomelo.cli.common.CommandFailedException;
 import io.pomelo.cli.common.Converters;
 import io.pomelo.cli.common.ForceOption;
 import io.pomelo.cli.common.OutputOption;
+import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.server.admin.ClusterView;
 import io.pomelo.server.admin.SurvivorPromotion;
 import io.pomelo.server.config.HostPort;
-import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.layout.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +52,15 @@ final class ClusterPromoteSurvivorCommand implements Callable<Integer> {
   private boolean includesController;
 
   @Option(
+      names = "--expect-groups",
+      paramLabel = "ID",
+      split = Converters.LIST_SEPARATOR,
+      splitSynopsisLabel = ",",
+      description =
+          "All broker groups of the cluster. A promoted controller gives up any other, so it needs this or --directory.")
+  private List<Integer> expectedGroupIds = new ArrayList<>();
+
+  @Option(
       names = "--with",
       paramLabel = "HOST:PORT",
       split = Converters.LIST_SEPARATOR,
@@ -75,11 +85,9 @@ final class ClusterPromoteSurvivorCommand implements Callable<Integer> {
     ClusterView view = ClusterView.fetchView(cluster.createConnector(), cluster.listAddresses());
     SurvivorPromotion promotion =
         SurvivorPromotion.preparePromotion(view, List.copyOf(selectedIds), addresses);
-    Optional<Path> directory = cluster.findDirectory();
-    if (directory.isPresent()
-        && promotion.getSurvivors().stream()
-            .anyMatch(survivor -> survivor.groupId() == ClusterView.CONTROLLER)) {
-      checkNoGroupDropped(new ClusterDirectory(directory.get()), view);
+    if (promotion.getSurvivors().stream()
+        .anyMatch(survivor -> survivor.groupId() == ClusterView.CONTROLLER)) {
+      checkNoGroupDropped(view.plan().topology());
     }
     promotion.getSurvivors().forEach(survivor -> output.getErr().println(survivor.describeLoss()));
     force.requireConfirmation(
@@ -99,17 +107,28 @@ final class ClusterPromoteSurvivorCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  /** The promoted controller would continue without such a group, which could never rejoin. */
-  private static void checkNoGroupDropped(ClusterDirectory directory, ClusterView view)
-      throws IOException {
-    List<Integer> nodeIds =
-        directory.listNodesAddedAfter(view.plan().topology()).stream()
-            .map(NodeConfig::nodeId)
-            .toList();
-    if (!nodeIds.isEmpty()) {
+  /** The promoted controller continues without a group that no running node knows. */
+  private void checkNoGroupDropped(Topology topology) throws IOException {
+    List<Integer> knownIds = topology.groups().stream().map(GroupMetadata::groupId).toList();
+    Optional<Path> directory = cluster.findDirectory();
+    if (!expectedGroupIds.isEmpty()) {
+      if (!Set.copyOf(expectedGroupIds).equals(Set.copyOf(knownIds))) {
+        throw new CommandFailedException(
+            "the running nodes know groups %s, but --expect-groups has %s; start a node of each missing group"
+                .formatted(knownIds, expectedGroupIds));
+      }
+    } else if (directory.isEmpty()) {
       throw new CommandFailedException(
-          "no running node knows nodes %s of %s, so their messages would be lost; start one of them, or if they are gone or have never joined, use --server instead of --directory"
-              .formatted(nodeIds, directory.path()));
+          "the running nodes know groups %s, and the messages of a group that was added later would be lost; name all groups of the cluster in --expect-groups, or use --directory"
+              .formatted(knownIds));
+    } else {
+      List<Integer> unknownIds =
+          new ClusterDirectory(directory.get()).listGroupsAddedAfter(topology);
+      if (!unknownIds.isEmpty()) {
+        throw new CommandFailedException(
+            "no running node knows groups %s of %s, so their messages would be lost; start one of their nodes, or if they are gone or have never joined, name the other groups in --expect-groups"
+                .formatted(unknownIds, directory.get()));
+      }
     }
   }
 }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -59,14 +60,27 @@ final class ClusterRestoreCommand implements Callable<Integer> {
 
   @Option(
       names = "--insecure",
-      description = "Restore a secured cluster's backup to nodes that require no credentials.")
+      description =
+          "Restore to nodes that require no credentials, although the cluster may have been secured.")
   private boolean insecure;
+
+  @Option(
+      names = "--abandon-groups",
+      paramLabel = "ID",
+      split = Converters.LIST_SEPARATOR,
+      splitSynopsisLabel = ",",
+      description = "Give up these broker groups, which were added after the backup.")
+  private List<Integer> abandonedGroupIds = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException {
     ClusterRestore restore = backup.verifyBackup();
     ClusterDirectory cluster = new ClusterDirectory(directory);
-    boolean needsSecurity = !insecure && restore.isSecured();
+    boolean needsSecurity = !insecure && restore.mayBeSecured();
+    String reason =
+        restore.isSecurityKnown()
+            ? "the backup is of a secured cluster"
+            : "the backup may be of a secured cluster, which release 0.2.0 did not record";
     if (!cluster.hasCluster()) {
       LocalClusterBuilder builder =
           LocalCluster.builder(directory)
@@ -78,7 +92,9 @@ final class ClusterRestoreCommand implements Callable<Integer> {
         output
             .getErr()
             .println(
-                "The new cluster is secured, as the backup's was. Its admin credential is in "
+                "The new cluster is secured, because "
+                    + reason
+                    + ". Its admin credential is in "
                     + new ClusterSecurity(cluster).getAdminFile()
                     + ".");
       }
@@ -94,16 +110,27 @@ final class ClusterRestoreCommand implements Callable<Integer> {
             .anyMatch(
                 node -> node.security().directory() == null && restore.hasNode(node.nodeId()))) {
       throw new CommandFailedException(
-          "the backup is of a secured cluster, and the nodes in "
+          reason
+              + ", and the nodes in "
               + directory
               + " would serve its messages and secrets to anyone; run 'pomelo cluster secure' first, or pass --insecure");
     }
     BackupSummary summary = restore.getSummary();
     output
         .getErr()
-        .println("Restoring backup " + summary.backup() + " of " + summary.takenAt() + "...");
+        .println(
+            "Restoring backup "
+                + summary.backup()
+                + " of "
+                + summary.takenAt()
+                + ", which has groups "
+                + restore.listGroupIds()
+                + "...");
     List<NodeConfig> nodes =
-        restore.restoreNodes(cluster, node -> nodeIds.isEmpty() || nodeIds.contains(node.nodeId()));
+        restore.restoreNodes(
+            cluster,
+            node -> nodeIds.isEmpty() || nodeIds.contains(node.nodeId()),
+            Set.copyOf(abandonedGroupIds));
     output.printRows(
         "nodes",
         nodes.stream()

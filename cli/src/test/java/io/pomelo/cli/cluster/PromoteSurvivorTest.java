@@ -78,7 +78,8 @@ class PromoteSurvivorTest {
     try (Node _ = Node.start(config, fileSystem, failures::add)) {
       CommandResult promotion =
           runOnCluster(
-              "cluster promote-survivor --force --timeout 1m --with " + config.clientAddress());
+              "cluster promote-survivor --force --expect-groups 0 --timeout 1m --with "
+                  + config.clientAddress());
 
       assertThat(promotion.parseJson().get("promotions").findValuesAsString("node_id"))
           .containsExactly("0", "0");
@@ -113,7 +114,7 @@ class PromoteSurvivorTest {
     cluster.restartNodes(List.of(1, 2));
     awaitAdvice();
 
-    runOnCluster("cluster promote-survivor --force --timeout 1m").parseJson();
+    runOnCluster("cluster promote-survivor --force --expect-groups 0 --timeout 1m").parseJson();
 
     runOnCluster("produce orders --key order --body paid").parseJson();
     assertThat(runOnCluster("consume orders --count 2").output())
@@ -147,7 +148,8 @@ class PromoteSurvivorTest {
     }
     cluster.restartNodes(List.of(0, 1));
 
-    runOnCluster("cluster promote-survivor --controller --force --timeout 1m").parseJson();
+    runOnCluster("cluster promote-survivor --controller --force --expect-groups 0 --timeout 1m")
+        .parseJson();
 
     runOnCluster("topic create refunds --queues 1").parseJson();
     runOnCluster("produce refunds --body refund").parseJson();
@@ -168,7 +170,11 @@ class PromoteSurvivorTest {
       "cluster", "promote-survivor", "--force", "--directory", directory.resolve("cluster")
     };
 
-    runCommand(promotion).assertError(1, "no running node knows nodes [3, 4, 5]");
+    runCommand(promotion).assertError(1, "no running node knows groups [1]");
+    runOnCluster("cluster promote-survivor --force")
+        .assertError(1, "know groups [0]", "--expect-groups");
+    runOnCluster("cluster promote-survivor --force --expect-groups 0,1")
+        .assertError(1, "know groups [0]", "start a node of each missing group");
 
     cluster.restartNodes(List.of(3, 4));
     CommandResult result = runCommand(promotion);

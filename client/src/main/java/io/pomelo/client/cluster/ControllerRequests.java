@@ -1,12 +1,12 @@
 package io.pomelo.client.cluster;
 
-import io.pomelo.protocol.metadata.OperationIds;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.MetadataChangeResponse;
+import io.pomelo.protocol.metadata.OperationIds;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +15,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 
 /** Sends administrative requests to the controller's leader. */
 public final class ControllerRequests {

@@ -135,10 +135,10 @@ public final class MetadataCatalog implements Encodable {
   }
 
   public ChangeHistory getHistory() {
- return history;
- }
+    return history;
+  }
 
- public GroupBudgets getBudgets() {
+  public GroupBudgets getBudgets() {
     return placer.getBudgets();
   }
 

@@ -16,8 +16,9 @@ public sealed interface MetadataChangeRequest extends Encodable
         AbandonGroupsRequest,
         SetGroupStatusRequest {
   /**
-   * Returns an id from {@link OperationIds} that every retry of one operation repeats. The controller answers a retry
-   * of a successful operation with the original response, and changes nothing.
+   * Returns an id from {@link OperationIds} that every retry of one operation repeats. The
+   * controller answers a retry of a successful operation with the original response, and changes
+   * nothing.
    */
   UUID operationId();
 }

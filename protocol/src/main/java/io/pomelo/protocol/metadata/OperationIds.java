@@ -14,7 +14,8 @@ public final class OperationIds {
   private OperationIds() {}
 
   public static UUID createId(long baseVersion, long randomValue) {
-    return new UUID(baseVersion, (MARKER << RANDOM_BITS) | (randomValue >>> (Long.SIZE - RANDOM_BITS)));
+    return new UUID(
+        baseVersion, (MARKER << RANDOM_BITS) | (randomValue >>> (Long.SIZE - RANDOM_BITS)));
   }
 
   /** Returns nothing for a random id, and for a version that the caller has not reached. */

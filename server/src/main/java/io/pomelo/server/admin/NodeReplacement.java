@@ -1,15 +1,14 @@
 package io.pomelo.server.admin;
 
-import java.util.concurrent.ThreadLocalRandom;
-import io.pomelo.protocol.metadata.OperationIds;
-import io.pomelo.protocol.metadata.MetadataUpdate;
-import io.pomelo.protocol.metadata.TopicSelection;
-import io.pomelo.protocol.metadata.WatchMetadataRequest;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.OperationIds;
+import io.pomelo.protocol.metadata.TopicSelection;
 import io.pomelo.protocol.metadata.UpdateNodeRequest;
+import io.pomelo.protocol.metadata.WatchMetadataRequest;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.node.NodeHealth;
@@ -21,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /**
@@ -84,16 +84,20 @@ public final class NodeReplacement {
 
   private void publishAddress() throws IOException {
     NodeClient leader =
-        view.createClient(view.fetchGroup(ClusterView.CONTROLLER).getLeader(ClusterView.CONTROLLER));
+        view.createClient(
+            view.fetchGroup(ClusterView.CONTROLLER).getLeader(ClusterView.CONTROLLER));
     WatchMetadataRequest versionQuery =
         new WatchMetadataRequest(view.plan().clusterId(), 0, 0, new TopicSelection(0, List.of()));
     long baseVersion =
         MetadataUpdate.decode(
-                leader.sendRequest(FrameType.WATCH_METADATA, versionQuery, NodeClient.STATUS_TIMEOUT))
+                leader.sendRequest(
+                    FrameType.WATCH_METADATA, versionQuery, NodeClient.STATUS_TIMEOUT))
             .version();
     UUID operationId = OperationIds.createId(baseVersion, ThreadLocalRandom.current().nextLong());
     leader.sendRequest(
-        FrameType.UPDATE_NODE, new UpdateNodeRequest(operationId, newNode), NodeClient.STATUS_TIMEOUT);
+        FrameType.UPDATE_NODE,
+        new UpdateNodeRequest(operationId, newNode),
+        NodeClient.STATUS_TIMEOUT);
   }
 
   static void checkAddressChange(ClusterView view, NodeStatus newStatus) {

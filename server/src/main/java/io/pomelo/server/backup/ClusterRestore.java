@@ -2,6 +2,7 @@ package io.pomelo.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
@@ -89,31 +90,22 @@ public final class ClusterRestore {
     }
   }
 
-  /** Returns whether the backed-up cluster was secured or, if that is unknown, had credentials. */
-  public boolean isSecured() throws IOException {
-    Boolean secured = manifest.secured();
-    if (secured != null) {
-      return secured;
-    }
-    if (new GroupCopyReader(backup, manifest.findGroup(ClusterView.CONTROLLER).orElseThrow())
-            .readMetadata(manifest.decodePlan())
-            .getCredentials()
-            .version()
-        > 0) {
-      return true;
-    }
-    // The metadata does not list the credential "admin".
-    for (BackupManifest.GroupCopy group : manifest.groups()) {
-      if (group.groupId() != ClusterView.CONTROLLER
-          && new GroupCopyReader(backup, group).hasAuthenticatedSession()) {
-        return true;
-      }
-    }
-    return false;
+  /** Returns whether the backed-up cluster may have been secured. */
+  public boolean mayBeSecured() {
+    return !Boolean.FALSE.equals(manifest.secured());
+  }
+
+  /** Returns false for a backup of release 0.2.0, which does not say whether it was secured. */
+  public boolean isSecurityKnown() {
+    return manifest.secured() != null;
   }
 
   public BackupSummary getSummary() {
     return BackupSummary.summarizeManifest(number, manifest);
+  }
+
+  public List<Integer> listGroupIds() {
+    return manifest.decodePlan().topology().groups().stream().map(GroupMetadata::groupId).toList();
   }
 
   public boolean hasNode(int nodeId) {
@@ -125,8 +117,13 @@ public final class ClusterRestore {
     return manifest.decodePlan().topology().groups().getLast().groupId() + 1;
   }
 
-  /** Restores the nodes of {@code cluster} that match {@code filter}, and returns them. */
-  public List<NodeConfig> restoreNodes(ClusterDirectory cluster, Predicate<NodeConfig> filter)
+  /**
+   * Restores the nodes of {@code cluster} that match {@code filter}, and returns them.
+   *
+   * @param abandonedGroupIds the groups that were added after the backup and may be given up
+   */
+  public List<NodeConfig> restoreNodes(
+      ClusterDirectory cluster, Predicate<NodeConfig> filter, Set<Integer> abandonedGroupIds)
       throws IOException {
     long nowMs = System.currentTimeMillis();
     if (nowMs < manifest.timeMs()) {
@@ -163,7 +160,7 @@ public final class ClusterRestore {
     if (!isControllerIntact
         && otherNodes.stream()
             .noneMatch(node -> oldPlan.topology().controllerNodeIds().contains(node.nodeId()))) {
-      checkNoAddedNodesOmitted(cluster, oldPlan.topology(), view, filter);
+      checkNoAddedNodesOmitted(cluster, oldPlan.topology(), view, abandonedGroupIds);
     }
     BootstrapPlan plan = backupPlan;
     if (view != null
@@ -174,6 +171,9 @@ public final class ClusterRestore {
         checkStillInCluster(view, selected);
       }
       plan = reconcileWithRunningNodes(view, backupPlan, selected, otherNodes);
+    }
+    if (!isControllerIntact) {
+      checkNoGroupDropped(cluster, plan.topology(), abandonedGroupIds);
     }
     updateRemovalMarkers(
         cluster, plan.topology(), selected, isControllerIntact || selected.size() == nodes.size());
@@ -236,11 +236,11 @@ public final class ClusterRestore {
       ClusterDirectory cluster,
       Topology topology,
       @Nullable ClusterView view,
-      Predicate<NodeConfig> filter)
+      Set<Integer> abandonedGroupIds)
       throws IOException {
     List<Integer> nodeIds =
         cluster.listNodesAddedAfter(topology).stream()
-            .filter(filter.negate())
+            .filter(config -> !abandonedGroupIds.contains(config.groupId()))
             .map(NodeConfig::nodeId)
             .filter(
                 nodeId ->
@@ -248,8 +248,23 @@ public final class ClusterRestore {
             .toList();
     if (!nodeIds.isEmpty()) {
       throw new ConfigurationException(
-          "nodes %s were added after the backup, may have the controller, and do not answer; start them, or to continue without them and their messages, add them to --node"
+          "nodes %s were added after the backup, may have the controller, and do not answer; start them, or to continue without them and their messages, name their groups in --abandon-groups"
               .formatted(nodeIds));
+    }
+  }
+
+  /** The restored controller continues without a group that no plan lists. */
+  private static void checkNoGroupDropped(
+      ClusterDirectory cluster, Topology topology, Set<Integer> abandonedGroupIds)
+      throws IOException {
+    List<Integer> groupIds =
+        cluster.listGroupsAddedAfter(topology).stream()
+            .filter(groupId -> !abandonedGroupIds.contains(groupId))
+            .toList();
+    if (!groupIds.isEmpty()) {
+      throw new ConfigurationException(
+          "groups %s of %s were added after the backup, and the restored cluster may lack them and their messages; start a node of another group that knows them, or name them in --abandon-groups"
+              .formatted(groupIds, cluster.path()));
     }
   }
 

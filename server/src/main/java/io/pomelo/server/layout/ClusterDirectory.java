@@ -93,6 +93,11 @@ public record ClusterDirectory(Path path) {
         .toList();
   }
 
+  /** Returns the groups of {@link #listNodesAddedAfter}. */
+  public List<Integer> listGroupsAddedAfter(Topology topology) throws IOException {
+    return listNodesAddedAfter(topology).stream().map(NodeConfig::groupId).distinct().toList();
+  }
+
   public List<Path> listConfigFiles() throws IOException {
     int nodeCount = countNodes();
     if (nodeCount == 0) {

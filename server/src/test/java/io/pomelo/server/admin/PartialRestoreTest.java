@@ -27,18 +27,22 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores one broker group while the others keep running. */
 class PartialRestoreTest {
   private final InProcessCluster cluster = new InProcessCluster();
   @TempDir private Path directory;
   private int restoreCount;
+  private Set<Integer> abandonedGroupIds = Set.of();
 
   @AfterEach
   void stopCluster() throws IOException {
@@ -52,7 +56,9 @@ class PartialRestoreTest {
     cluster.addGroup();
     InProcessCluster.awaitAssertion(cluster.getNode(3)::fetchMetadata);
 
-    restoreGroup(0);
+    assertThatThrownBy(() -> restoreGroup(0))
+        .hasMessageContainingAll("groups [1]", "--abandon-groups");
+    restoreWithoutAddedGroup();
 
     List.of(3, 4, 5).forEach(this::awaitExclusion);
     cluster.createTopic("payments");
@@ -137,6 +143,44 @@ class PartialRestoreTest {
     cluster.awaitHealth();
   }
 
+  /** They wait for a promotion, because only the survivor has the newer messages. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesThatAreRestoredBesideATwicePromotedSurvivorContinueFromItsLog(boolean isSurvivorRunning)
+      throws IOException {
+    cluster.startCluster(1);
+    takeBackup();
+    for (String topic : List.of("first", "second")) {
+      cluster.createTopic(topic);
+      InProcessCluster.awaitAssertion(() -> cluster.getNode(2).fetchMetadata().getTopic(topic));
+      cluster.eraseNodes(0, 1);
+      promoteLeaderlessGroups();
+    }
+    if (!isSurvivorRunning) {
+      cluster.stopNode(2);
+    }
+
+    restoreNodes(List.of(0, 1));
+
+    if (!isSurvivorRunning) {
+      cluster.startNode(2);
+    }
+    promoteLeaderlessGroups();
+    assertThat(cluster.getNode(0).fetchMetadata().findTopic("second")).isNotNull();
+  }
+
+  private void promoteLeaderlessGroups() throws IOException {
+    InProcessCluster.awaitAssertion(
+        () ->
+            assertThat(ClusterHealth.evaluateView(cluster.fetchView(2)).causes().toString())
+                .contains("promote-survivor --group 0"));
+    InProcessCluster.awaitAssertion(
+        () ->
+            SurvivorPromotion.preparePromotion(cluster.fetchView(2), List.of(), List.of())
+                .promoteSurvivors(InProcessCluster.TIMEOUT));
+    cluster.awaitHealth();
+  }
+
   @Test
   void oneSurvivingMemberLeadsTheController() throws IOException {
     cluster.startCluster(2);
@@ -169,6 +213,8 @@ class PartialRestoreTest {
     takeBackup();
     cluster.addGroup();
     ConcurrentTasks.runForEach(IntStream.range(0, 9).boxed().toList(), cluster::stopNode);
+
+    abandonedGroupIds = Set.of(2);
 
     assertThat(restoreGroup(1).isRemoved(6)).isFalse();
   }
@@ -211,7 +257,7 @@ class PartialRestoreTest {
   void addedGroupWithTheOldControllerFormsNoSecondCluster() throws IOException {
     moveControllerAfterBackup();
     ConcurrentTasks.runForEach(List.of(3, 4, 5), cluster::stopNode);
-    restoreNodes(List.of(0, 1, 2, 3, 4, 5));
+    restoreWithoutAddedGroup();
     awaitTopic("payments", 0, 1, 2);
 
     ConcurrentTasks.runForEach(List.of(3, 4, 5), cluster::startNode);
@@ -245,7 +291,7 @@ class PartialRestoreTest {
     }
     awaitTopic("orders", 3, 4, 5);
     ConcurrentTasks.runForEach(List.of(3, 4, 5), cluster::stopNode);
-    restoreNodes(List.of(0, 1, 2, 3, 4, 5));
+    restoreWithoutAddedGroup();
     awaitTopic("payments", 0, 1, 2);
     ConcurrentTasks.runForEach(List.of(0, 1), cluster::stopNode);
 
@@ -266,7 +312,7 @@ class PartialRestoreTest {
             assertThat(cluster.getNode(3).fetchMetadata().getTopic("orders").queueRanges())
                 .allMatch(range -> range.groupId() == 1));
     ConcurrentTasks.runForEach(List.of(3, 4, 5), cluster::stopNode);
-    restoreNodes(List.of(0, 1, 2, 3, 4, 5));
+    restoreWithoutAddedGroup();
     awaitTopic("payments", 0, 1, 2);
     ConcurrentTasks.runForEach(List.of(0, 1, 2), cluster::stopNode);
 
@@ -298,7 +344,7 @@ class PartialRestoreTest {
 
     backup.takeBackup(1);
 
-    restoreNodes(List.of(0, 1, 2, 3, 4, 5));
+    restoreWithoutAddedGroup();
     awaitTopic("refunds", 0, 3);
     assertThat(cluster.getNode(3).fetchMetadata().findTopic("payments")).isNotNull();
   }
@@ -365,6 +411,11 @@ class PartialRestoreTest {
     new ClusterBackup(cluster.awaitHealth(), directory.resolve("backups"), 64 << 20).takeBackup(1);
   }
 
+  private void restoreWithoutAddedGroup() throws IOException {
+    abandonedGroupIds = Set.of(1);
+    restoreGroup(0);
+  }
+
   private ClusterDirectory restoreGroup(int groupId) throws IOException {
     int firstNodeId = groupId * NodeConfig.NODES_PER_GROUP;
     return restoreNodes(List.of(firstNodeId, firstNodeId + 1, firstNodeId + 2));
@@ -393,7 +444,7 @@ class PartialRestoreTest {
     }
     for (NodeConfig config :
         ClusterRestore.verifyBackup(directory.resolve("backups"), null)
-            .restoreNodes(target, node -> nodeIds.contains(node.nodeId()))) {
+            .restoreNodes(target, node -> nodeIds.contains(node.nodeId()), abandonedGroupIds)) {
       cluster.getNode(config.nodeId()).startOnLocalDisk(config);
     }
     return target;

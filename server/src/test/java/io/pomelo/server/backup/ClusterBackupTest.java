@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -159,7 +160,7 @@ class ClusterBackupTest {
   private BootstrapPlan restoreNode(ClusterDirectory target, int nodeId) throws IOException {
     List<NodeConfig> nodes =
         ClusterRestore.verifyBackup(backups, 1)
-            .restoreNodes(target, node -> node.nodeId() == nodeId);
+            .restoreNodes(target, node -> node.nodeId() == nodeId, Set.of());
     return NodeDirectory.readStoredPlan(nodes.getFirst().dataDirectory(), new LocalFileSystem());
   }
 }

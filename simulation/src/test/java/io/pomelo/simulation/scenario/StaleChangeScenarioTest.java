@@ -1,14 +1,5 @@
 package io.pomelo.simulation.scenario;
 
-import io.pomelo.protocol.metadata.OperationIds;
-import io.pomelo.protocol.metadata.AlterTopicRequest;
-import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.TopicMetadata;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.time.Duration;
-import io.pomelo.client.TopicSettings;
-import io.pomelo.protocol.Encodable;
 import static io.pomelo.simulation.scenario.SplitTopic.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,13 +8,22 @@ import io.netty.buffer.ByteBufUtil;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.DeadLetterAdmin.Resolution;
 import io.pomelo.client.ResetTarget;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.AlterTopicRequest;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.OperationIds;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.SingleRequest;
 import io.pomelo.simulation.kernel.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -158,7 +158,8 @@ class StaleChangeScenarioTest {
         new AlterTopicRequest(
             OperationIds.createId(baseVersion, 1), NAME, 60_000L, null, null, null, null, null));
 
-    assertThat(describeTopic(split).config().retentionMs()).isEqualTo(Duration.ofDays(30).toMillis());
+    assertThat(describeTopic(split).config().retentionMs())
+        .isEqualTo(Duration.ofDays(30).toMillis());
   }
 
   @Test
@@ -166,7 +167,9 @@ class StaleChangeScenarioTest {
     SplitTopic split = new SplitTopic(1);
     Runnable retransmission = captureRequest(split, FrameType.CREATE_TOPIC);
     assertThatThrownBy(
-            () -> split.scenario.awaitResult(split.admin.createTopicAsync(NAME, 1, TopicSettings.NONE)))
+            () ->
+                split.scenario.awaitResult(
+                    split.admin.createTopicAsync(NAME, 1, TopicSettings.NONE)))
         .hasMessageContaining("already exists");
     split.scenario.awaitResult(split.admin.deleteTopicAsync(NAME));
 
@@ -180,7 +183,8 @@ class StaleChangeScenarioTest {
     SplitTopic split = new SplitTopic(1);
 
     IntStream.range(0, 10)
-        .mapToObj(index -> split.admin.changeTopicAttributesAsync(NAME, Map.of("name-" + index, "x")))
+        .mapToObj(
+            index -> split.admin.changeTopicAttributesAsync(NAME, Map.of("name-" + index, "x")))
         .toList()
         .forEach(split.scenario::awaitResult);
 
