@@ -14,7 +14,7 @@ data in the second. So each design needs a second ordered write, a second copy, 
 
 | Design | Syncs before an acknowledgement | Result |
 |---|---|---|
-| Sequential marker | Two, one after the other | `marker-write-mode: sequential` |
+| Sequential marker | Two, one after the other | [experiments/sequential-marker](../experiments/sequential-marker). It was a setting until 0.3.0, but won no run |
 | Concurrent marker that embeds the batch | Two, at the same time | Default |
 | Protocol-aware recovery, with a lagging marker | One | [experiments/single-sync](../experiments/single-sync) |
 | The marker in the same sync, without the batch | One | Not built. The marker can be durable while its entry is torn, so a power loss looks like corruption, on all replicas at once |

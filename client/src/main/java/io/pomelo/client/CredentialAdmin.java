@@ -2,9 +2,12 @@ package io.pomelo.client;
 
 import io.pomelo.protocol.security.CredentialDescription;
 import io.pomelo.protocol.security.Permission;
+import io.pomelo.protocol.security.PreviousLogins;
 import io.pomelo.protocol.security.Quotas;
 import io.pomelo.protocol.security.Secret;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * Manages the credentials of a secured cluster. It needs the admin permission and the controller.
@@ -37,6 +40,12 @@ public interface CredentialAdmin {
 
   /** Sets a new secret. The previous one stays valid until {@link #retirePreviousSecret}. */
   ChangeResult rotateSecret(String name, Secret secret);
+
+  /**
+   * Returns the connections that {@link #retirePreviousSecret} would close, by node id. The value
+   * is empty if the node has not answered.
+   */
+  Map<Integer, Optional<PreviousLogins>> listPreviousLogins(String name);
 
   ChangeResult retirePreviousSecret(String name);
 

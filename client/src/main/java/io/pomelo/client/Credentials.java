@@ -13,16 +13,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a client of a secured cluster needs: a credential's name and secret, and the certificates of
  * the authorities that sign the nodes' certificates. Thread-safe; clients may share an instance.
  */
 public final class Credentials {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Credentials.class);
   private static final int MAX_FILE_BYTES = 1 << 20;
   private static final int MAX_FIELD_LENGTH = 128;
   private static final String CERTIFICATE_START = "-----BEGIN CERTIFICATE-----";
@@ -31,6 +35,7 @@ public final class Credentials {
   private final String authorityPem;
   private final List<X509Certificate> authorities;
   private @Nullable TrustedAuthorities tlsContext;
+  private @Nullable AuthenticateRequest reloadedRequest;
 
   /** The file that these credentials were read from. */
   private volatile @Nullable Path file;
@@ -55,7 +60,7 @@ public final class Credentials {
 
   /**
    * Reads a file that {@code pomelo credential create} or {@code pomelo cluster init} has written.
-   * A client reads the authorities in it again for later connections.
+   * A client reads the secret and the authorities in it again for later connections.
    *
    * @throws IOException if the file is unreadable or malformed; the message never quotes it
    */
@@ -118,7 +123,26 @@ public final class Credentials {
         throw new UncheckedIOException(e);
       }
     }
-    return new ConnectionSecurity(tlsContext, request);
+    return new ConnectionSecurity(tlsContext, this::reloadRequest);
+  }
+
+  /** Uses no cache, because a refused connection ends the consumers. The name cannot change. */
+  private synchronized AuthenticateRequest reloadRequest() {
+    Path source = file;
+    if (source != null) {
+      try {
+        AuthenticateRequest current = readFile(source).request;
+        if (current.name().equals(getName())) {
+          reloadedRequest = current;
+        } else {
+          LOGGER.warn(
+              "Keeping the previous secret: {} is not of credential '{}'", source, getName());
+        }
+      } catch (IOException e) {
+        LOGGER.debug("Keeping the previous secret: {}", e.toString());
+      }
+    }
+    return Objects.requireNonNullElse(reloadedRequest, request);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.pomelo.raft.config.PeerTransport;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions.ThreadRole;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.config.Volumes;
 import io.pomelo.server.environment.NodeEnvironment;
 import io.pomelo.server.security.ConnectionLimits;
 import io.pomelo.server.security.CredentialVersionFile;
@@ -101,6 +102,10 @@ public final class Node implements AutoCloseable {
     peerNetwork.acceptRelayedClients(clientListener);
     rocketMqListener = new RocketMqListener(config, connectionLimits, security);
     router.connectAdapters(rocketMqListener, replicaThread);
+    router.setDataVolume(Volumes.inspectDataVolume(config).orElse(null));
+    if (security != null) {
+      router.connectSecurity(security);
+    }
     httpListener =
         new HttpListener(config, new ReplicaThreadInspector(router, replicaThread), security);
   }

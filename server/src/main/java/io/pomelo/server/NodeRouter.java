@@ -16,6 +16,7 @@ import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.ClientHosts;
+import io.pomelo.protocol.node.DataVolume;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.protocol.node.NodeHealthRequest;
@@ -26,9 +27,11 @@ import io.pomelo.protocol.node.RelayRequest;
 import io.pomelo.protocol.node.SignedCommit;
 import io.pomelo.protocol.node.TimerSendQuery;
 import io.pomelo.protocol.node.TransferLeadershipRequest;
+import io.pomelo.protocol.security.PreviousLogins;
 import io.pomelo.raft.Replica;
 import io.pomelo.server.environment.NodeEnvironment;
 import io.pomelo.server.leadership.LeaderWatch;
+import io.pomelo.server.security.NodeSecurity;
 import io.pomelo.server.security.RequestAuthorizer;
 import io.pomelo.server.transport.AdapterQueries;
 import io.pomelo.server.transport.PeerFrameType;
@@ -41,6 +44,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +66,8 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   private ClientHosts clientHosts = ClientHosts.NONE;
   private AdapterQueries adapters = new AdapterQueries() {};
   private Executor replicaThread = Runnable::run;
+  private Function<String, PreviousLogins> previousLogins = _ -> new PreviousLogins(0, List.of());
+  private @Nullable DataVolume dataVolume;
   private volatile boolean mayBeInRoutes;
   private @Nullable BootstrapPlan plan;
   private @Nullable NodeReplicas replicas;
@@ -74,6 +80,14 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
     maxFormatVersion = limits.brokerReplica().maxFormatVersion();
     brokerWatch = new LeaderWatch(clock, () -> getStatus(false));
     controllerWatch = new LeaderWatch(clock, () -> getStatus(false));
+  }
+
+  void connectSecurity(NodeSecurity security) {
+    previousLogins = security::listPreviousLogins;
+  }
+
+  void setDataVolume(@Nullable DataVolume dataVolume) {
+    this.dataVolume = dataVolume;
   }
 
   void connectAdapters(AdapterQueries adapters, Executor replicaThread) {
@@ -185,6 +199,8 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
               getHealth()
                   .restrictToVersion(
                       request.decodeBody(body, NodeHealthRequest::decode).formatVersion()));
+      case LIST_PREVIOUS_LOGINS ->
+          request.sendResponse(previousLogins.apply(request.decodeBody(body, Wire::readString)));
       case EXCHANGE_COMMIT ->
           requireReplicas()
               .getWitnesses()
@@ -273,12 +289,13 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
 
   NodeHealth getHealth() {
     return replicas == null
-        ? new NodeHealth(getStatus(false), List.of(), List.of(), directory.getZone())
+        ? new NodeHealth(getStatus(false), List.of(), List.of(), directory.getZone(), dataVolume)
         : new NodeHealth(
             getStatus(false),
             replicas.listHealthIssues(),
             replicas.listMetrics(),
-            directory.getZone());
+            directory.getZone(),
+            dataVolume);
   }
 
   private NodeStatus getStatus(boolean includePlan) {

@@ -53,7 +53,7 @@ public record ReplicaLimits(
             budgets.getLogCacheBytes(),
             maxRecycledSegments,
             io.directLogWrites(),
-            io.concurrentMarkers()),
+            /* concurrentMarkers= */ true),
         checkpointIntervalBytes,
         /* catchUpRetentionBytes= */ budgets.diskBytes() / 10,
         // The broker refuses sends with less than a tenth free, so leadership moves before that.

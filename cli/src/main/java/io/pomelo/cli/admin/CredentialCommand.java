@@ -13,6 +13,7 @@ import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.security.CredentialDescription;
 import io.pomelo.protocol.security.Permission;
+import io.pomelo.protocol.security.PreviousLogins;
 import io.pomelo.protocol.security.Quotas;
 import io.pomelo.protocol.security.Secret;
 import io.pomelo.server.security.PrivateFiles;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -199,6 +201,15 @@ public final class CredentialCommand {
       name = "retire",
       description = "Remove the previous secret of a credential, and close its connections.")
   void retirePreviousSecret(@Mixin Target target, @Mixin ForceOption force) throws IOException {
+    try (PomeloClient connection = target.client.openClient()) {
+      connection
+          .newAdminClient()
+          .getCredentials()
+          .listPreviousLogins(target.name)
+          .forEach(
+              (nodeId, logins) ->
+                  describeLogins(nodeId, logins).ifPresent(target.output.getErr()::println));
+    }
     force.requireConfirmation(
         "Disconnect the clients that use the previous secret of '" + target.name + "'?");
     target.applyChange("retired", admin -> admin.retirePreviousSecret(target.name));
@@ -209,6 +220,18 @@ public final class CredentialCommand {
     force.requireConfirmation(
         "Delete credential '" + target.name + "' and disconnect its clients?");
     target.applyChange("deleted", admin -> admin.deleteCredential(target.name));
+  }
+
+  private static Optional<String> describeLogins(int nodeId, Optional<PreviousLogins> answer) {
+    if (answer.isEmpty()) {
+      return Optional.of("Node " + nodeId + " has not listed its connections.");
+    }
+    return answer
+        .filter(logins -> logins.count() > 0)
+        .map(
+            logins ->
+                "Node %d has %d connections with the previous secret: %s"
+                    .formatted(nodeId, logins.count(), String.join(", ", logins.addresses())));
   }
 
   private static List<String> formatPermissions(CredentialDescription credential) {

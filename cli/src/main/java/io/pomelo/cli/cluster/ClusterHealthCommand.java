@@ -40,6 +40,11 @@ final class ClusterHealthCommand implements Callable<Integer> {
     } else {
       output.printRows("causes", health.causes());
     }
+    if (!output.isJson()) {
+      health
+          .warnings()
+          .forEach(warning -> output.getErr().println("warning: " + warning.message()));
+    }
     return health.healthy() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 

@@ -72,6 +72,13 @@ final class ClusterInitCommand implements Callable<Integer> {
   private @Nullable Path dataRoot;
 
   @Option(
+      names = "--witness-directory",
+      paramLabel = "DIRECTORY",
+      description =
+          "A directory on another volume than the data, on each host (default: ~/.local/state/pomelo).")
+  private @Nullable Path witnessDirectory;
+
+  @Option(
       names = "--insecure",
       description =
           "Use neither TLS nor credentials: anyone who reaches a node controls the cluster.")
@@ -85,6 +92,9 @@ final class ClusterInitCommand implements Callable<Integer> {
     }
     List<ClusterHost> hosts = HostsFile.readHosts(hostsFile);
     Settings commonSettings = budgets.getSettings().set(Setting.INSECURE, insecure);
+    if (witnessDirectory != null) {
+      commonSettings.set(Setting.WITNESS_DIRECTORY, witnessDirectory.toAbsolutePath());
+    }
     if (!insecure) {
       commonSettings.set(Setting.SECURITY_DIRECTORY, ClusterSecurity.NODE_SUBDIRECTORY);
     }

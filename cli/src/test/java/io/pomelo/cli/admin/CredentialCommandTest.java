@@ -3,17 +3,25 @@ package io.pomelo.cli.admin;
 import static io.pomelo.cli.CommandResult.runClusterCommand;
 import static io.pomelo.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.pomelo.cli.CommandResult;
+import io.pomelo.client.Consumer;
 import io.pomelo.client.Credentials;
+import io.pomelo.client.Message;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.Producer;
 import io.pomelo.server.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -104,6 +112,40 @@ class CredentialCommandTest {
       for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
         assertThat(cluster.getLogFile(nodeId)).content().doesNotContain(secret);
       }
+    }
+  }
+
+  @Test
+  void runningClientSurvivesTheRetirementOfTheSecretThatItsFileHad() throws IOException {
+    Path file = directory.resolve("running.credentials");
+    Path rotated = directory.resolve("rotated.credentials");
+    runAs(adminFile, "topic", "create", "rotations").parseJson();
+    runAs(adminFile, "credential", "create", "running", "--admin", "--file", file).parseJson();
+    List<String> bodies = new CopyOnWriteArrayList<>();
+    try (PomeloClient client =
+            PomeloClient.builder()
+                .servers(cluster.getServers())
+                .credentials(Credentials.readFile(file))
+                .build();
+        Consumer _ =
+            client
+                .newConsumer("rotations")
+                .topics("rotations")
+                .start(message -> bodies.add(message.getBodyAsString()))) {
+      Producer producer = client.newProducer();
+      producer.send(Message.builder("rotations").body("before").build());
+      runAs(adminFile, "credential", "rotate", "running", "--file", rotated).parseJson();
+      Files.move(rotated, file, StandardCopyOption.REPLACE_EXISTING);
+
+      CommandResult retirement = runAs(adminFile, "credential", "retire", "running", "--force");
+
+      producer.send(Message.builder("rotations").body("after").build());
+      await().atMost(Duration.ofMinutes(1)).until(() -> bodies.contains("after"));
+      assertThat(retirement.errorOutput())
+          .containsPattern(
+              "Node \\d has \\d+ connections with the previous secret: 127.0.0.1:\\d+");
+    } finally {
+      runAs(adminFile, "credential", "delete", "running", "--force").parseJson();
     }
   }
 

@@ -19,13 +19,16 @@ import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.security.CredentialDescription;
 import io.pomelo.protocol.security.Permission;
+import io.pomelo.protocol.security.PreviousLogins;
 import io.pomelo.protocol.security.Quotas;
 import io.pomelo.protocol.security.Secret;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /** Sends credential changes to the controller, and waits for the nodes to apply them. */
 final class ClusterCredentialAdmin implements CredentialAdmin {
@@ -84,6 +87,37 @@ final class ClusterCredentialAdmin implements CredentialAdmin {
   }
 
   @Override
+  public Map<Integer, Optional<PreviousLogins>> listPreviousLogins(String name) {
+    Limits.checkName("credential", name);
+    Call<Optional<PreviousLogins>> call =
+        new Call<>(
+            FrameType.LIST_PREVIOUS_LOGINS,
+            target -> Wire.writeString(target, name),
+            body -> Optional.of(PreviousLogins.decode(body)));
+    return ClientFuture.runBlocking(
+        runtime,
+        () ->
+            cluster
+                .<ClusterMetadata>submitOperation(
+                    callback ->
+                        cluster.getMetadataCache().loadAny(cluster.getRequestTimeout(), callback))
+                .thenCompose(
+                    metadata ->
+                        queryNodes(
+                            metadata,
+                            (nodeId, callback) ->
+                                cluster
+                                    .getConnections()
+                                    .sendRequest(
+                                        nodeId,
+                                        call,
+                                        CONFIRMATION_TIMEOUT,
+                                        Callback.of(
+                                            callback::onResponse,
+                                            failure -> callback.onResponse(Optional.empty()))))));
+  }
+
+  @Override
   public ChangeResult retirePreviousSecret(String name) {
     return applyChange(Action.REMOVE_PREVIOUS_SECRET, name, NO_SECRET, List.of(), Quotas.NONE);
   }
@@ -111,21 +145,34 @@ final class ClusterCredentialAdmin implements CredentialAdmin {
 
   private CompletableFuture<ChangeResult> awaitNodes(ClusterMetadata metadata) {
     long deadlineNanos = runtime.getClock().getMonotonicNanos() + CONFIRMATION_TIMEOUT.toNanos();
-    Map<Integer, CompletableFuture<Boolean>> confirmations = new TreeMap<>();
-    for (NodeMetadata node : metadata.getNodes()) {
-      confirmations.put(
-          node.nodeId(),
-          cluster.submitOperation(
-              callback -> pollNode(node.nodeId(), metadata.getVersion(), deadlineNanos, callback)));
-    }
-    return ClientFuture.afterAll(runtime, List.copyOf(confirmations.values()))
+    return this.<Boolean>queryNodes(
+            metadata,
+            (nodeId, callback) -> pollNode(nodeId, metadata.getVersion(), deadlineNanos, callback))
         .thenApply(
-            unused ->
+            confirmations ->
                 new ChangeResult(
                     confirmations.entrySet().stream()
-                        .filter(entry -> !entry.getValue().join())
+                        .filter(entry -> !entry.getValue())
                         .map(Map.Entry::getKey)
                         .toList()));
+  }
+
+  /** Runs {@code query} for all nodes at once, and returns the results in the order of node ids. */
+  private <T> CompletableFuture<Map<Integer, T>> queryNodes(
+      ClusterMetadata metadata, BiConsumer<Integer, Callback<T>> query) {
+    Map<Integer, CompletableFuture<T>> queries = new TreeMap<>();
+    for (NodeMetadata node : metadata.getNodes()) {
+      queries.put(
+          node.nodeId(),
+          cluster.submitOperation(callback -> query.accept(node.nodeId(), callback)));
+    }
+    return ClientFuture.afterAll(runtime, List.copyOf(queries.values()))
+        .thenApply(
+            unused -> {
+              Map<Integer, T> results = new TreeMap<>();
+              queries.forEach((nodeId, result) -> results.put(nodeId, result.join()));
+              return results;
+            });
   }
 
   /** Reports whether the node applies {@code version} before the deadline. */

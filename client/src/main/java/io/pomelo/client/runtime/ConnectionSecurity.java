@@ -13,7 +13,8 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** How a client secures its connections, and as whom it authenticates. */
-public record ConnectionSecurity(Supplier<SslContext> tlsContext, AuthenticateRequest request) {
+public record ConnectionSecurity(
+    Supplier<SslContext> tlsContext, Supplier<AuthenticateRequest> request) {
   public static final String TLS_VERSION = "TLSv1.3";
 
   /** Configures TLS to accept only certificates of {@code authorities} that name the host. */

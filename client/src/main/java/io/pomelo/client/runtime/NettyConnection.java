@@ -124,7 +124,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
             security.tlsContext().get().newHandler(context.alloc(), server.host(), server.port()));
     var unused =
         context.writeAndFlush(
-            Frames.encodeFrame(context.alloc(), FrameType.AUTHENTICATE, 1, security.request()));
+            Frames.encodeFrame(
+                context.alloc(), FrameType.AUTHENTICATE, 1, security.request().get()));
   }
 
   private void completeAuthentication(ChannelHandlerContext context, ByteBuf response) {

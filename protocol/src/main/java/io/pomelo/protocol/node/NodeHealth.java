@@ -8,14 +8,20 @@ import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The response to a {@link NodeHealthRequest}. A healthy node has no issues.
  *
  * @param zone empty if the node has none
+ * @param dataVolume null from release 0.3.0, and if the node cannot inspect it
  */
 public record NodeHealth(
-    NodeStatus status, List<HealthIssue> issues, List<MetricSample> metrics, String zone)
+    NodeStatus status,
+    List<HealthIssue> issues,
+    List<MetricSample> metrics,
+    String zone,
+    @Nullable DataVolume dataVolume)
     implements Encodable {
   private static final HealthCause LAST_V3_CAUSE = HealthCause.ZONE_NOT_REDUNDANT;
   private static final Metric LAST_V3_METRIC = Metric.CERTIFICATE_VALIDITY_SECONDS;
@@ -29,7 +35,8 @@ public record NodeHealth(
         status.withVersion(NodeVersion.decodeOptional(source)),
         issues,
         metrics,
-        source.isReadable() ? Wire.readString(source) : "");
+        source.isReadable() ? Wire.readString(source) : "",
+        source.isReadable() ? DataVolume.decode(source) : null);
   }
 
   /**
@@ -44,7 +51,8 @@ public record NodeHealth(
         status,
         issues.stream().filter(issue -> issue.cause().compareTo(LAST_V3_CAUSE) <= 0).toList(),
         metrics.stream().filter(sample -> sample.metric().compareTo(LAST_V3_METRIC) <= 0).toList(),
-        zone);
+        zone,
+        dataVolume);
   }
 
   /** Returns why the node cannot serve clients now, if it cannot. */
@@ -87,5 +95,8 @@ public record NodeHealth(
     Wire.writeList(target, metrics);
     status.version().encode(target);
     Wire.writeString(target, zone);
+    if (dataVolume != null) {
+      dataVolume.encode(target);
+    }
   }
 }

@@ -50,7 +50,8 @@ class NodeMessagesTest {
             createMinimalStatus(),
             Stream.of(HealthCause.values()).map(cause -> new HealthIssue(cause, "text")).toList(),
             Stream.of(Metric.values()).map(metric -> MetricSample.ofCount(metric, 1)).toList(),
-            "zone-a");
+            "zone-a",
+            new DataVolume(1, 2, 3, true));
 
     NodeHealth restricted = health.restrictToVersion(FormatVersion.V3);
 
@@ -104,7 +105,8 @@ class NodeMessagesTest {
             NodeVersion.FIRST_RELEASE),
         List.of(),
         List.of(MetricSample.ofCount(Metric.APPLY_LAG_BYTES, applyLagBytes)),
-        "");
+        "",
+        null);
   }
 
   private static NodeStatus createMinimalStatus() {

@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * The result of {@code pomelo cluster health}. A healthy cluster tolerates the loss of any one
  * node.
  */
-public record ClusterHealth(boolean healthy, int nodeCount, int groupCount, List<Cause> causes) {
+public record ClusterHealth(
+    boolean healthy, int nodeCount, int groupCount, List<Cause> causes, List<Warning> warnings) {
+  /** An unsafe configuration. Waiting does not end it, so it leaves the cluster healthy. */
+  public record Warning(String warning, List<Integer> nodeIds, String message) {}
+
   /**
    * One reason for being unhealthy.
    *
@@ -60,7 +64,8 @@ public record ClusterHealth(boolean healthy, int nodeCount, int groupCount, List
       }
     }
     addZoneCauses(view, causes);
-    return new ClusterHealth(causes.isEmpty(), nodes.size(), groupIds.size(), causes);
+    return new ClusterHealth(
+        causes.isEmpty(), nodes.size(), groupIds.size(), causes, VolumeWarnings.listWarnings(view));
   }
 
   /** With fewer than three zones, one of them has a majority in every placement. */

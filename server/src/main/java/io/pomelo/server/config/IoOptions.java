@@ -19,9 +19,15 @@ import java.util.stream.Collectors;
  *     hand-off: 0.1 to 0.4 ms for one synchronous sender. None does by default, because each uses a
  *     whole core under load. Select them where cores are spare and the median latency matters; see
  *     journal/sockets-and-spinning.md
- * @param spinTime how long such a thread polls
- * @param directLogWrites see {@link io.pomelo.storage.log.LogOptions#directIo}
- * @param concurrentMarkers see {@link io.pomelo.storage.log.LogOptions#concurrentMarkers}
+ * @param spinTime how long such a thread polls; without spinningThreads it has no effect. A thread
+ *     spins only while most of its waits are shorter, so raise it if a sync or a round trip takes
+ *     longer than the default. That costs CPU time at lower rates; see
+ *     journal/sockets-and-spinning.md
+ * @param directLogWrites whether log writes bypass the page cache. Buffered writes keep entries
+ *     that the tail cache has evicted in memory, where scattered reads were over 10 times as fast.
+ *     They are off because the median acknowledgement took 1.6 to 3.7 times as long at 100,000
+ *     messages/s. Select them on a machine with spare memory whose consumers often lag; see
+ *     journal/commit-log.md
  * @param peerCompression reduces replication traffic if bodies are compressible, to about a third
  *     with JSON. It is off because it takes time on the replica thread. Turn it on where the
  *     network between nodes is the limit; see journal/compression.md
@@ -35,7 +41,6 @@ public record IoOptions(
     Set<ThreadRole> spinningThreads,
     Duration spinTime,
     boolean directLogWrites,
-    boolean concurrentMarkers,
     boolean peerCompression,
     boolean copyTimerBodies) {
   public static final IoOptions DEFAULT =
@@ -44,7 +49,7 @@ public record IoOptions(
           Set.of(),
           Duration.ofMillis(1),
           /* directLogWrites= */ true,
-          /* concurrentMarkers= */ true,
+
           /* peerCompression= */ false,
           /* copyTimerBodies= */ true);
 
@@ -76,10 +81,6 @@ public record IoOptions(
             .parseValue(Setting.LOG_WRITE_MODE, text -> parseChoice(text, "direct", "buffered"))
             .orElse(DEFAULT.directLogWrites),
         settings
-            .parseValue(
-                Setting.MARKER_WRITE_MODE, text -> parseChoice(text, "concurrent", "sequential"))
-            .orElse(DEFAULT.concurrentMarkers),
-        settings
             .parseValue(Setting.PEER_COMPRESSION, text -> parseChoice(text, "lz4", "none"))
             .orElse(DEFAULT.peerCompression),
         settings
@@ -92,7 +93,7 @@ public record IoOptions(
     values.put("spin_threads", spinningThreads.isEmpty() ? "none" : formatRoles(spinningThreads));
     values.put("spin_time", Units.formatDuration(spinTime));
     values.put("log_write_mode", directLogWrites ? "direct" : "buffered");
-    values.put("marker_write_mode", concurrentMarkers ? "concurrent" : "sequential");
+
     values.put("peer_compression", peerCompression ? "lz4" : "none");
     values.put("timer_bodies", copyTimerBodies ? "copy" : "prefetch");
   }

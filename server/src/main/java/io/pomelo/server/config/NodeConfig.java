@@ -209,11 +209,26 @@ public record NodeConfig(
             .parseValue(Setting.MEMORY_BUDGET, text -> parseSize(text, Budgets.MIN_MEMORY_BYTES))
             .orElseGet(() -> DefaultBudgets.computeMemoryBytes(1)),
         settings
-            .parseValue(Setting.DISK_BUDGET, text -> parseSize(text, Budgets.MIN_DISK_BYTES))
-            .orElseGet(() -> DefaultBudgets.computeDedicatedDiskBytes(dataDirectory)),
+            .parseValue(Setting.DISK_BUDGET, text -> parseDiskBudget(text, dataDirectory))
+            .orElseGet(
+                () ->
+                    DefaultBudgets.computeDiskShareBytes(
+                        dataDirectory, DefaultBudgets.DISK_PERCENT)),
         settings
             .parseValue(Setting.THREAD_COUNT, text -> parseInteger(text, 1, MAX_THREAD_COUNT))
             .orElseGet(() -> DefaultBudgets.computeThreadCount(1)));
+  }
+
+  private static long parseDiskBudget(String text, Path dataDirectory) {
+    if (!text.endsWith("%")) {
+      return parseSize(text, Budgets.MIN_DISK_BYTES);
+    }
+    String number = text.substring(0, text.length() - 1).strip();
+    double percent = number.matches("\\d{1,3}(\\.\\d{1,9})?") ? Double.parseDouble(number) : 0;
+    if (percent <= 0 || percent > 100) {
+      throw new IllegalArgumentException("'" + text + "' must be above 0% and at most 100%");
+    }
+    return DefaultBudgets.computeDiskShareBytes(dataDirectory, percent);
   }
 
   private static ScrubOptions parseScrub(Settings settings) {

@@ -32,7 +32,9 @@ public enum Setting {
       "DURATION", "How long a client connection may carry no traffic (default: 10m)."),
   INSECURE("true|false", "Allow unauthenticated connections on a non-loopback address."),
   MEMORY_BUDGET("SIZE", "Memory for heap and buffers (default: half the machine's, up to 4GiB)."),
-  DISK_BUDGET("SIZE", "Disk space for the data directory (default: 4/5 of its file system)."),
+  DISK_BUDGET(
+      "SIZE",
+      "Disk space for the data directory, or a percentage of its file system (default: 80 percent)."),
   THREAD_COUNT("COUNT", "The number of cores to size thread pools for (default: all, up to 8)."),
   SOCKET_TRANSPORT("epoll|io_uring", "The system interface for sockets (default: epoll)."),
   SPIN_THREADS(
@@ -40,9 +42,7 @@ public enum Setting {
       "The threads that poll before they block: any of network,replica,log (default: none)."),
   SPIN_TIME("DURATION", "How long the spin-threads poll before they block (default: 1ms)."),
   LOG_WRITE_MODE("direct|buffered", "Whether log writes bypass the page cache (default: direct)."),
-  MARKER_WRITE_MODE(
-      "concurrent|sequential",
-      "Whether a small batch and its marker are synced concurrently (default: concurrent)."),
+
   PEER_COMPRESSION("none|lz4", "Compression of the entries sent to followers (default: none)."),
   TIMER_BODIES(
       "copy|prefetch", "How timer bodies get into memory before they are due (default: copy)."),

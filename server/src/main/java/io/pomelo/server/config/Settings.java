@@ -163,6 +163,10 @@ public final class Settings {
     return settings;
   }
 
+  public Optional<String> findText(Setting setting) {
+    return parseValue(setting, text -> text);
+  }
+
   public boolean isEmpty() {
     return values.isEmpty();
   }

@@ -19,7 +19,8 @@ public final class ClusterExtension {
   /**
    * Writes the configuration of {@code groupCount} groups, and returns that of their nodes. Each
    * node goes to the least used of {@code hosts} that has no replica of its group, on the ports
-   * after those in use there, and takes all other settings from the newest existing node.
+   * after those in use there, and takes all other settings from the newest existing node. Nodes
+   * that share a host get equal default disk budgets, the existing ones at their next start.
    *
    * @param hosts at least three, or the one host of a local cluster
    */
@@ -52,12 +53,45 @@ public final class ClusterExtension {
       configs.add(NodeConfig.parse(settings));
       added.add(settings);
     }
+    divideDisks(directory, configs, added);
     for (int nodeId = firstNodeId; nodeId < endNodeId; nodeId++) {
       directory.addNode(nodeId, added.get(nodeId - firstNodeId));
     }
     List<NodeConfig> addedConfigs = directory.readConfigs().subList(firstNodeId, endNodeId);
     new ClusterSecurity(directory).secureAddedNodes(addedConfigs);
     return addedConfigs;
+  }
+
+  /**
+   * Sets the disk shares of {@code added}, which belong to the last of {@code configs}, and lowers
+   * those of the existing nodes on their hosts. A budget that an operator has chosen stays.
+   */
+  private static void divideDisks(
+      ClusterDirectory directory, List<NodeConfig> configs, List<Settings> added)
+      throws IOException {
+    List<NodeConfig> existing = configs.subList(0, configs.size() - added.size());
+    boolean hasDefaultTemplate =
+        DiskShares.hasDefaultShare(added.getFirst(), countNeighbors(existing.getLast(), existing));
+    for (NodeConfig node : configs) {
+      int nodeCount = countNeighbors(node, configs);
+      if (node.nodeId() >= existing.size()) {
+        if (hasDefaultTemplate) {
+          DiskShares.setShare(added.get(node.nodeId() - existing.size()), nodeCount);
+        }
+        continue;
+      }
+      Settings settings = Settings.readFile(directory.getConfigFile(node.nodeId()));
+      int previousCount = countNeighbors(node, existing);
+      if (nodeCount > previousCount && DiskShares.hasDefaultShare(settings, previousCount)) {
+        DiskShares.setShare(settings, nodeCount);
+        directory.addNode(node.nodeId(), settings);
+      }
+    }
+  }
+
+  /** Includes {@code node} itself. */
+  private static int countNeighbors(NodeConfig node, List<NodeConfig> configs) {
+    return listNodesOn(node.clientAddress().host(), configs).size();
   }
 
   private static int selectClientPort(String host, List<NodeConfig> configs) {

@@ -57,6 +57,12 @@ public record ClusterLayout(List<ClusterHost> hosts, int groupCount, int basePor
       assigned.add(host);
       nodes.add(createSettings(nodeId, host, clientPort, dataRoot).setAll(commonSettings));
     }
+    if (commonSettings.findText(Setting.DISK_BUDGET).isEmpty()) {
+      for (int nodeId = 0; nodeId < nodes.size(); nodeId++) {
+        DiskShares.setShare(
+            nodes.get(nodeId), Collections.frequency(assigned, assigned.get(nodeId)));
+      }
+    }
     return nodes;
   }
 

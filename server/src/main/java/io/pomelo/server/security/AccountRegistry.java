@@ -6,6 +6,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.security.CredentialTable;
 import io.pomelo.protocol.security.Permission;
+import io.pomelo.protocol.security.PreviousLogins;
 import io.pomelo.protocol.security.Quotas;
 import io.pomelo.protocol.security.Secret;
 import io.pomelo.protocol.security.StoredCredential;
@@ -133,6 +134,21 @@ final class AccountRegistry {
     if (logins != null) {
       logins.remove(login);
     }
+  }
+
+  synchronized PreviousLogins listPreviousLogins(String name) {
+    List<String> previousHashes =
+        listSecrets(name).stream().skip(1).map(Secret::computeHash).toList();
+    List<ChannelLogin> logins =
+        loginsByName.getOrDefault(name, Set.of()).stream()
+            .filter(login -> previousHashes.contains(login.getSecretHash()))
+            .toList();
+    return new PreviousLogins(
+        logins.size(),
+        logins.stream()
+            .limit(PreviousLogins.MAX_ADDRESSES)
+            .map(ChannelLogin::formatRemoteAddress)
+            .toList());
   }
 
   private synchronized void replaceCredentials(CredentialTable table) {

@@ -3,6 +3,7 @@ package io.pomelo.server.security;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
@@ -12,6 +13,7 @@ import io.pomelo.protocol.security.AuthenticateRequest;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Secret;
+import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.SequencedSet;
@@ -178,6 +180,12 @@ public final class ChannelLogin implements ConnectionLogin {
   }
 
   /** Refuses further requests at once, because closing a TLS connection takes time. */
+  String formatRemoteAddress() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? NetUtil.toSocketAddressString(address)
+        : String.valueOf(channel.remoteAddress());
+  }
+
   void revokeAccess() {
     isRevoked = true;
     ChannelCloser.closeChannel(channel);

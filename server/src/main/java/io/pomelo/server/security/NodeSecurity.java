@@ -11,6 +11,7 @@ import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.security.AuthenticateRequest;
+import io.pomelo.protocol.security.PreviousLogins;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Secret;
 import io.pomelo.server.config.HostPort;
@@ -77,6 +78,10 @@ public final class NodeSecurity implements AutoCloseable {
     accounts.updateMetadata(metadata, isCurrent);
   }
 
+  public PreviousLogins listPreviousLogins(String credentialName) {
+    return accounts.listPreviousLogins(credentialName);
+  }
+
   /** Checks a credential that accompanies a single request, or throws {@link PomeloException}. */
   public Principal authenticate(String name, String secret) {
     return accounts.getVerifiedAccount(name, new Secret(secret).computeHash()).getPrincipal();
@@ -94,7 +99,8 @@ public final class NodeSecurity implements AutoCloseable {
 
   /** Returns what a client inside this node needs to act as the node, without restrictions. */
   public ConnectionSecurity getNodeIdentity() {
-    return new ConnectionSecurity(() -> tls.getCurrent().outbound(), AuthenticateRequest.NODE);
+    return new ConnectionSecurity(
+        () -> tls.getCurrent().outbound(), () -> AuthenticateRequest.NODE);
   }
 
   /** Adds TLS to an accepted HTTP connection. It asks browsers for no certificate. */

@@ -127,6 +127,7 @@ public final class RequestAuthorizer {
           REBALANCE,
           SET_GROUP_STATUS,
           ABANDON_GROUPS,
+          LIST_PREVIOUS_LOGINS,
           LIST_CREDENTIALS ->
           () -> principal.checkPermission(ADMIN);
       case DESCRIBE_LOG,

@@ -208,7 +208,8 @@ class TopologyRecoveryTest {
                   downgradeStatus(reports.get(1).status(), PREVIOUS_RELEASE),
                   List.of(),
                   List.of(),
-                  ""));
+                  "",
+                  null));
           ClusterView mixed = new ClusterView(view.connector(), view.plan(), reports);
           assertThatThrownBy(() -> SurvivorPromotion.preparePromotion(mixed, List.of(0), List.of()))
               .hasMessageContaining("which node 1 lacks");
@@ -223,7 +224,8 @@ class TopologyRecoveryTest {
         downgradeStatus(
             view.reports().get(1).status(),
             new NodeVersion("0.2.0", FormatVersion.V2, FormatVersion.V2));
-    Map<Integer, NodeHealth> reports = Map.of(1, new NodeHealth(status, List.of(), List.of(), ""));
+    Map<Integer, NodeHealth> reports =
+        Map.of(1, new NodeHealth(status, List.of(), List.of(), "", null));
 
     assertThatThrownBy(() -> new ClusterView(view.connector(), view.plan(), reports))
         .hasMessageContaining("node 1 runs release 0.2.0")
