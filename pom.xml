@@ -43,6 +43,8 @@
     <!-- That of the oldest supported Spring Boot: later versions add overloads. -->
     <micrometer.version>1.15.12</micrometer.version>
     <prometheus.version>1.10.0</prometheus.version>
+    <!-- The test JVMs of one module. A suffix C multiplies by the cores, and gives at least one. -->
+    <test.forkCount>1</test.forkCount>
     <test.jvmTimeoutSeconds>2100</test.jvmTimeoutSeconds>
   </properties>
 
@@ -302,6 +304,7 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --add-opens java.base/jdk.internal.misc=ALL-UNNAMED --add-opens java.base/java.lang=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <forkCount>${test.forkCount}</forkCount>
             <!-- Ends a test JVM that ignores the interrupt of JUnit's timeout. -->
             <forkedProcessTimeoutInSeconds>${test.jvmTimeoutSeconds}</forkedProcessTimeoutInSeconds>
             <systemPropertyVariables>

@@ -9,6 +9,10 @@
   <artifactId>pomelo-cli</artifactId>
   <description>The pomelo command</description>
 
+  <properties>
+    <test.forkCount>0.07C</test.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>

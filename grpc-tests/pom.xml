@@ -10,6 +10,7 @@
   <description>Scenarios with RocketMQ's gRPC clients for Java and Node.js</description>
 
   <properties>
+    <test.forkCount>0.1C</test.forkCount>
     <client.version>5.2.2</client.version>
   </properties>
 
@@ -47,7 +48,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <systemPropertyVariables>
-            <rocketmq.log.root>${project.build.directory}/logs</rocketmq.log.root>
+            <rocketmq.log.root>${project.build.directory}/logs-${surefire.forkNumber}</rocketmq.log.root>
           </systemPropertyVariables>
         </configuration>
       </plugin>

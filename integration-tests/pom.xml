@@ -9,6 +9,10 @@
   <artifactId>pomelo-integration-tests</artifactId>
   <description>Tests on real processes, and module rules</description>
 
+  <properties>
+    <test.forkCount>0.07C</test.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>

@@ -10,6 +10,7 @@
   <description>The scenarios of rocketmq-tests with the RocketMQ 4.9.8 client</description>
 
   <properties>
+    <test.forkCount>0.07C</test.forkCount>
     <!-- The module has no sources of its own. -->
     <spotless.skip>true</spotless.skip>
   </properties>
@@ -78,7 +79,7 @@
         <configuration>
           <systemPropertyVariables>
             <!-- The clients write their logs and broadcast offsets there. -->
-            <user.home>${project.build.directory}</user.home>
+            <user.home>${project.build.directory}/home-${surefire.forkNumber}</user.home>
           </systemPropertyVariables>
         </configuration>
       </plugin>

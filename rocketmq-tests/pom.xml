@@ -9,6 +9,10 @@
   <artifactId>pomelo-rocketmq-tests</artifactId>
   <description>Scenarios with the RocketMQ 5.5.1 client, mqadmin and the Spring starter</description>
 
+  <properties>
+    <test.forkCount>0.16C</test.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>
@@ -80,7 +84,7 @@
         <configuration>
           <systemPropertyVariables>
             <!-- The clients write their logs and broadcast offsets there. -->
-            <user.home>${project.build.directory}</user.home>
+            <user.home>${project.build.directory}/home-${surefire.forkNumber}</user.home>
             <org.springframework.boot.logging.LoggingSystem>none</org.springframework.boot.logging.LoggingSystem>
           </systemPropertyVariables>
         </configuration>

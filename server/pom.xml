@@ -9,6 +9,10 @@
   <artifactId>pomelo-server-core</artifactId>
   <description>Threads, transport and configuration of a node</description>
 
+  <properties>
+    <test.forkCount>0.07C</test.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>

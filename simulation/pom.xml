@@ -9,6 +9,10 @@
   <artifactId>pomelo-simulation</artifactId>
   <description>The deterministic simulator</description>
 
+  <properties>
+    <test.forkCount>0.2C</test.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>

@@ -9,6 +9,10 @@
   <artifactId>pomelo-storage</artifactId>
   <description>Commit log, queue indexes, schedule queues and checkpoints</description>
 
+  <properties>
+    <test.forkCount>0.1C</test.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>

@@ -1,7 +1,10 @@
 package io.pomelo.grpctests;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,8 +31,12 @@ final class NodeScripts {
             || new ProcessBuilder("sh", "-c", "command -v node && command -v npm").start().waitFor()
                 == 0,
         "node or npm is not on the PATH");
-    if (!Files.exists(DIRECTORY.resolve("node_modules/.package-lock.json"))) {
-      runCommand(Map.of(), List.of("npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund"));
+    // Several test JVMs share the directory. Closing the channel releases the lock.
+    try (FileChannel lockFile = FileChannel.open(Path.of("target", "npm.lock"), CREATE, WRITE)) {
+      lockFile.lock();
+      if (!Files.exists(DIRECTORY.resolve("node_modules/.package-lock.json"))) {
+        runCommand(Map.of(), List.of("npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund"));
+      }
     }
   }
 
