@@ -45,6 +45,8 @@
     <prometheus.version>1.10.0</prometheus.version>
     <!-- The test JVMs of one module. A suffix C multiplies by the cores, and gives at least one. -->
     <test.forkCount>1</test.forkCount>
+    <!-- Most nodes of tests live for seconds, in which the optimizing compiler only costs time. -->
+    <test.nodeCompilerLevel>1</test.nodeCompilerLevel>
     <test.jvmTimeoutSeconds>2100</test.jvmTimeoutSeconds>
   </properties>
 
@@ -309,6 +311,7 @@
             <forkedProcessTimeoutInSeconds>${test.jvmTimeoutSeconds}</forkedProcessTimeoutInSeconds>
             <systemPropertyVariables>
               <logback.configurationFile>${maven.multiModuleProjectDirectory}/.mvn/logback-test.xml</logback.configurationFile>
+              <pomelo.nodeJvmOption>-XX:TieredStopAtLevel=${test.nodeCompilerLevel}</pomelo.nodeJvmOption>
               <junit.jupiter.execution.timeout.default>5m</junit.jupiter.execution.timeout.default>
               <junit.jupiter.execution.timeout.threaddump.enabled>true</junit.jupiter.execution.timeout.threaddump.enabled>
             </systemPropertyVariables>

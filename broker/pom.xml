@@ -10,7 +10,7 @@
   <description>Broker state machine and leader duties</description>
 
   <properties>
-    <test.forkCount>0.07C</test.forkCount>
+    <test.forkCount>0.1C</test.forkCount>
   </properties>
 
   <dependencies>

@@ -11,6 +11,8 @@
 
   <properties>
     <test.forkCount>0.07C</test.forkCount>
+    <!-- These tests put their nodes under load. -->
+    <test.nodeCompilerLevel>4</test.nodeCompilerLevel>
   </properties>
 
   <dependencies>

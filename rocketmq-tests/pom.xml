@@ -10,7 +10,7 @@
   <description>Scenarios with the RocketMQ 5.5.1 client, mqadmin and the Spring starter</description>
 
   <properties>
-    <test.forkCount>0.16C</test.forkCount>
+    <test.forkCount>0.13C</test.forkCount>
   </properties>
 
   <dependencies>

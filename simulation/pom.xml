@@ -10,7 +10,7 @@
   <description>The deterministic simulator</description>
 
   <properties>
-    <test.forkCount>0.2C</test.forkCount>
+    <test.forkCount>0.3C</test.forkCount>
   </properties>
 
   <dependencies>

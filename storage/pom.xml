@@ -10,7 +10,7 @@
   <description>Commit log, queue indexes, schedule queues and checkpoints</description>
 
   <properties>
-    <test.forkCount>0.1C</test.forkCount>
+    <test.forkCount>0.13C</test.forkCount>
   </properties>
 
   <dependencies>

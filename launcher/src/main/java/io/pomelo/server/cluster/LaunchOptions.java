@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 
 /**
@@ -20,6 +21,9 @@ import java.util.Properties;
 record LaunchOptions(String cpuList, List<String> jvmOptions) {
   /** Set by {@code bin/pomelo}. */
   private static final String AOT_CACHE_PROPERTY = "pomelo.aotCache";
+
+  /** One more option for all nodes that this JVM starts. A node's own options override it. */
+  private static final String NODE_OPTION_PROPERTY = "pomelo.nodeJvmOption";
 
   private static final String CPU_LIST_KEY = "cpu-list";
   private static final String JVM_OPTIONS_KEY = "jvm-options";
@@ -64,6 +68,7 @@ record LaunchOptions(String cpuList, List<String> jvmOptions) {
     if (aotCache != null) {
       Collections.addAll(command, "-XX:AOTCache=" + aotCache, "-Xlog:aot*=off");
     }
+    Optional.ofNullable(System.getProperty(NODE_OPTION_PROPERTY)).ifPresent(command::add);
     command.addAll(jvmOptions);
     return command;
   }
