@@ -8,8 +8,18 @@
   due time, it replays the bucket's events, because a header can be damaged. No command changes, and no cancellation is applied later.
 - **Elsewhere.** That replay matched a cancellation by position alone, and now also by its due second, as firing does.
 - **Test.** `TimerCancellationTest#handleWithAnInventedPositionIsNotFound` and `#handleWithTheDueTimeOfAnotherTimerIsNotFound`.
-- **Open, after a failed attempt.** Any handle is reported as cancelled while 4,096 reads wait, or if its record cannot be read. If it is a real position with another due time, that timer is delivered.
-  `#inventedHandleIsNotFoundWhileManyHeadersAreRead` is expected to fail. Without that limit it passes, but a slow disk then makes the leader refuse valid cancellations
-  with `OVERLOADED`, so their timers fire. `#slowDiskRefusesNoCancellation` showed that, and the limit stays.
-  After a purge, nothing distinguishes a dropped record from a repeated cancellation. An invented handle's event takes 32 bytes, as a repeated one's does.
 - **Cost.** One random read for each cancellation whose record has left memory, at most four at a time. It was not measured.
+
+## Unverified handles
+
+- **Symptom.** Any handle was reported as cancelled while 4,096 reads waited, or if its record could not be read. If it was a real position with another due time, that timer was delivered.
+- **Failed attempt.** Without that limit, a slow disk made the leader refuse valid cancellations with `OVERLOADED`, so their timers fired.
+- **Fix.** The header and the bucket are two witnesses. Either proves a timer, and only both disprove one. Beyond the limit, the bucket is read first, which is one sequential
+  read for all cancellations of a second. What neither decides is applied as before, and answered as unknown.
+- **Rejected.** Answering unknown as soon as 4,096 reads wait: two full requests of one client exceed that, so a burst of genuine cancellations would fail.
+  A new error code: a client of 0.3.0 rejects the whole response for a code that it does not know, while it already treats `TIMEOUT` as unknown.
+  Retries in the client: each would append another event to an overloaded group.
+- **Clients.** The native one throws with `isOutcomeUnknown()`, which the connectors already translate to Remoting's unknown outcome and gRPC's `PROXY_TIMEOUT`.
+- **Test.** `#inventedHandleIsNotFoundWhileManyHeadersAreRead`, which was an expected failure, `#unreadableRecordConfirmsOnlyAHandleThatItsBucketHas`,
+  `#bucketVerifiesCancellationsWhileManyHeadersAreRead` and `ProducerTest#cancelsTimerByHandle`. `#slowDiskRefusesNoCancellation` now expects the unknown result, and that no timer fires.
+- **Consequence.** After a purge and a compaction, nothing distinguishes a repeated cancellation from an invented handle, so both are unknown.

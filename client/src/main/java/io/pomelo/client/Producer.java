@@ -30,7 +30,8 @@ public interface Producer extends AutoCloseable {
    * Cancels the delayed message with the {@link SendResult#getTimerHandle handle} {@code
    * timerHandle}. Any producer may do so, repeatedly.
    *
-   * @throws io.pomelo.protocol.PomeloException with TIMER_NOT_FOUND, or with TIMEOUT
+   * @throws io.pomelo.protocol.PomeloException with TIMER_NOT_FOUND, or with TIMEOUT if the outcome
+   *     is unknown
    */
   CancelResult cancelTimer(String timerHandle);
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.client.FakeGroup.StoredRecord;
+import io.pomelo.client.cluster.RequestException;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
@@ -171,7 +172,11 @@ class ProducerTest {
                 Message.builder("orders").key(KEY).delay(Duration.ofMinutes(1)).build()));
     String handle = result.getTimerHandle().orElseThrow();
     Iterator<ErrorCode> results =
-        List.of(ErrorCode.NONE, ErrorCode.TIMER_ALREADY_FIRED, ErrorCode.TIMER_NOT_FOUND)
+        List.of(
+                ErrorCode.NONE,
+                ErrorCode.TIMER_ALREADY_FIRED,
+                ErrorCode.TIMER_NOT_FOUND,
+                CancelTimersResponse.UNVERIFIED)
             .iterator();
     cluster.scripts.put(
         FrameType.CANCEL_TIMERS,
@@ -191,6 +196,10 @@ class ProducerTest {
         .isEqualTo(CancelResult.ALREADY_FIRED);
     cluster.awaitFailure(
         producer.cancelTimerAsync(handle), PomeloException.class, ErrorCode.TIMER_NOT_FOUND);
+    assertThat(
+            cluster.awaitFailure(
+                producer.cancelTimerAsync(handle), RequestException.class, ErrorCode.TIMEOUT))
+        .hasFieldOrPropertyWithValue("outcomeUnknown", true);
     cluster.awaitFailure(
         producer.cancelTimerAsync(result.getMessageId()),
         PomeloException.class,

@@ -19,7 +19,7 @@ public enum ErrorCode {
   LIMIT_EXCEEDED(5),
   /** Stored data failed its checksum or could not be read; another replica may have it. */
   STORAGE_FAILURE(6),
-  /** Raised by a client: no response arrived in time. */
+  /** No response arrived in time, or the broker could not verify its result in time. */
   TIMEOUT(7),
   /** Raised by a client: the connection could not be opened, or closed before the response. */
   CONNECTION_FAILED(8),

@@ -178,6 +178,7 @@ final class CancellationHandler {
             case CANCELLED -> ErrorCode.NONE;
             case ALREADY_FIRED -> ErrorCode.TIMER_ALREADY_FIRED;
             case NOT_FOUND -> ErrorCode.TIMER_NOT_FOUND;
+            case UNVERIFIED -> CancelTimersResponse.UNVERIFIED;
           });
     }
 

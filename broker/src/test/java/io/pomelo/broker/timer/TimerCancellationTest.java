@@ -10,7 +10,6 @@ import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.transaction.HeldMessageScan;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.Request;
@@ -180,9 +179,6 @@ final class TimerCancellationTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "broker-invented-timer-handle-accepted",
-      message = "result of the invented handle")
   void inventedHandleIsNotFoundWhileManyHeadersAreRead() {
     Timer[] handles =
         timers.sendDelayed(CancelTimersRequest.MAX_TIMERS, _ -> 1000).toArray(Timer[]::new);
@@ -215,7 +211,36 @@ final class TimerCancellationTest {
     node.runUntilIdle();
     node.executors.coldRead.setPaused(false);
 
-    assertThat(awaitResults(request)).containsExactly(ErrorCode.NONE);
+    assertThat(awaitResults(request)).containsExactly(CancelTimersResponse.UNVERIFIED);
+    timers.advanceTo(6000);
+    assertThat(timers.readBodies()).isEmpty();
+  }
+
+  @Test
+  void bucketVerifiesCancellationsWhileManyHeadersAreRead() {
+    Timer[] handles =
+        timers.sendDelayed(CancelTimersRequest.MAX_TIMERS, _ -> 1000).toArray(Timer[]::new);
+    Timer later = timers.sendDelayed("later", 5000);
+    node.storage.evictCache();
+    node.executors.coldRead.setPaused(true);
+    sendCancellation(handles);
+    sendCancellation(handles);
+
+    assertThat(cancelTimers(later)).containsExactly(NONE);
+    node.executors.coldRead.setPaused(false);
+  }
+
+  @Test
+  void unreadableRecordConfirmsOnlyAHandleThatItsBucketHas() {
+    Timer first = timers.sendDelayed("first", 1000);
+    Timer second = timers.sendDelayed("second", 2000);
+    node.storage.evictCache();
+    node.storage.damageStoredRecords();
+
+    assertThat(cancelTimers(new Timer(first.position(), second.deliverAtMs()), second))
+        .containsExactly(CancelTimersResponse.UNVERIFIED, NONE);
+    timers.advanceTo(3000);
+    assertThat(timers.readBodies()).containsExactly("first");
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.pomelo.client.CancelResult;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.RequestBatcher;
+import io.pomelo.client.cluster.RequestException;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
@@ -53,6 +54,14 @@ public final class TimerCanceller {
   }
 
   private static CancelResult toCancelResult(String timerHandle, ErrorCode result) {
+    if (result == CancelTimersResponse.UNVERIFIED) {
+      throw new RequestException(
+          result,
+          "the cancellation of timer "
+              + timerHandle
+              + " is stored, but the broker could not verify that this timer exists; the call may be repeated",
+          /* outcomeUnknown= */ true);
+    }
     return switch (result) {
       case NONE -> CancelResult.CANCELLED;
       case TIMER_ALREADY_FIRED -> CancelResult.ALREADY_FIRED;

@@ -7,5 +7,7 @@ public enum CancelOutcome {
   /** The timer fired before its first cancellation. */
   ALREADY_FIRED,
   /** No such timer was scheduled, or its history has been deleted. */
-  NOT_FOUND
+  NOT_FOUND,
+  /** The timer never fires if it exists, which could not be verified. */
+  UNVERIFIED
 }

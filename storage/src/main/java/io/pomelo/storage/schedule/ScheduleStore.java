@@ -273,6 +273,14 @@ public final class ScheduleStore {
         new OutcomeQuery(position, toDueMs(deliverAtMs), /* needsScan= */ true, callback));
   }
 
+  /** Returns how many events {@link #scanOutcome} reads for a timer that is due at this time. */
+  public long countBucketEvents(long deliverAtMs) {
+    Bucket bucket = table.findBucket(toDueMs(deliverAtMs));
+    return bucket == null
+        ? 0
+        : queues.getEndOffset(bucket.getQueueId()) - queues.getStartOffset(bucket.getQueueId());
+  }
+
   /**
    * Returns the due time of the first timer that {@link #tryFireTimers} would consume now. It is
    * empty if none is due by {@code throughMs}, or if its bucket is still loading.
