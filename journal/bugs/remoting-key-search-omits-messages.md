@@ -1,4 +1,4 @@
-# A search by `KEYS` omits messages beyond its scan (partly fixed)
+# A search by `KEYS` omits messages beyond its scan
 
 - **Found by:** A model that read the adapter. A developer found the last three cases while writing a test of the time limit.
 - **Symptom:** In a large topic, `queryMessage` finds no older message, however narrow its time range.
@@ -9,11 +9,25 @@
 | The scan began at each queue's end | After a queue's newest 512 messages, it reads the requested time range first | `KeySearchTest#scanReadsItsTimeRangeBeforeTheNewerMessages` |
 | Only the first page of an order key's index entries was read. A page ends after 1 MiB of records, or 1,048,576 entries | All pages are read, up to the limits on the result and the time | `KeySearchTimeLimitTest#searchReadsEveryPageOfTheOrderKeyIndex` |
 | After a first match, the scan stopped at 5 s | It reads its time range for 15 s, unless it has found a unique key | `#scanContinuesAfterItsFirstMatch` |
+| An incomplete result looked like a complete one, also at the limits of 64 messages and 8 MiB | Each of its messages has the property `pomelo.search_incomplete`, and the remark names the cause | `#resultThatLacksAMessageBeyondTheTimeLimitSaysSo`, `#resultIsMarkedIfItsLimitIsBelowTheRequestedCount` |
 | An incomplete scan without a result answered `QUERY_NOT_FOUND` | It answers `SYSTEM_ERROR`, and names the cause | `#incompleteScanDoesNotReportThatNoMessageHasTheKey` |
 
 - **Elsewhere:** `MessageReader`'s other searches need one message, so one page suffices.
 - **Cost:** Two searches for each longer queue. A lookup in a large topic takes up to 15 s instead of 5.
-- **Remaining case:** A range with more messages than a node scans in 15 s is still searched in part. `#searchFindsALookupKeyBeyondTheTimeLimitOfItsScan` is expected to fail.
-  A complete answer needs an index of `KEYS`, which was not tried. `pomelo message find --key` has no time limit.
+- **Limit:** A range with more messages than a node scans in 15 s is still searched in part, and says so. `pomelo message find --key` has no time limit.
+  The Java client turns the error of an incomplete search without a result into "no message", as it does for a broker that is down. No response avoids that, short of an invented message.
 - **Rejected, by reading the client:** An error instead of a partial result. `MQAdminImpl.queryMessage` waits 18 s, only logs a broker's error, and returns the other brokers' messages or
   throws "no message". An application would get fewer messages, and still could not tell.
+
+## Why `KEYS` has no index
+
+These are estimates for a group with 1.1 TB of 1 KiB messages; no index was built.
+
+| Design | Cost | Complete? |
+|---|---|---|
+| A signature of the keys in each index entry | 8 more bytes in every entry, and parsing properties on the replica thread | No: a search still reads over 50 GB |
+| Local sorted runs of (hash, position), written off the replica thread | Every stock message has a unique key besides its `KEYS`: about 26 GB on each replica, and about 1,000 reads for a search | Only where the replica has seen the log. After an upgrade, a snapshot or a move, it must first read all retained bodies |
+| The same as replicated state | Also checkpoints, snapshots, repair, backups and moves | Yes, except for older data |
+
+Each design taxes every send for an operator's rare query, and still needs the scan and the mark for the ranges that it lacks. An order key is the indexed
+alternative. A cheaper next step is to skip the scan in a topic for which `GET_KEY_USAGE` reports no other keys, once a move carries that state.

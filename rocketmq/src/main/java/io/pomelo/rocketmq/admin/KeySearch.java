@@ -21,14 +21,19 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One search for the messages with a given {@code KEYS} entry or unique key. Only order keys are
  * indexed, so after trying that index it scans the queues from their newest messages, for a limited
  * time. The offsets of the requested time range come first. The Java client only logs an error, and
- * then reports that there is no message, so an incomplete scan still returns what it has found.
+ * then reports that there is no message, so an incomplete scan still returns what it has found, and
+ * marks each message with {@link #INCOMPLETE_PROPERTY}.
  */
 final class KeySearch {
+  /** Marks each message of a result that may lack further ones. */
+  static final String INCOMPLETE_PROPERTY = "pomelo.search_incomplete";
+
   /** A client waits for 18 s. */
   private static final long MAX_SCAN_SECONDS = 15;
 
@@ -47,10 +52,17 @@ final class KeySearch {
   private record Window(
       Row row, long minOffset, long startOffset, long nextOffset, long endOffset) {}
 
+  private record Match(LocatedMessage message, long offsetBase) {
+    byte[] encodeMatch() {
+      return message.encodeMessage().getBytes(offsetBase);
+    }
+  }
+
   private final Gateway gateway;
   private final MessageReader reader;
   private final String key;
   private final boolean isUniqueKey;
+  private final long requestedCount;
   private final int maxCount;
   private final long fromMs;
   private final long toMs;
@@ -60,7 +72,7 @@ final class KeySearch {
   /** These lie outside the time range, but can have timers and transactions with a time in it. */
   private final ArrayDeque<Window> deferredWindows = new ArrayDeque<>();
 
-  private final Map<Long, byte[]> matchesByPosition = new TreeMap<>();
+  private final Map<Long, Match> matchesByPosition = new TreeMap<>();
   private long resultBytes;
 
   KeySearch(Gateway gateway, MessageReader reader, RemotingRequest request) {
@@ -68,7 +80,8 @@ final class KeySearch {
     this.reader = reader;
     key = request.getString("key");
     isUniqueKey = request.getBoolean("_UNIQUE_KEY_QUERY", false);
-    maxCount = Math.clamp(request.getLong("maxNum"), 1, MAX_RESULT_COUNT);
+    requestedCount = request.getLong("maxNum");
+    maxCount = Math.clamp(requestedCount, 1, MAX_RESULT_COUNT);
     fromMs = request.getLong("beginTimestamp");
     toMs = Math.min(request.getLong("endTimestamp"), Long.MAX_VALUE - 1) + 1;
     startNanos = gateway.getMonotonicNanos();
@@ -171,9 +184,9 @@ final class KeySearch {
           && location.storedAtMs() >= fromMs
           && location.storedAtMs() < toMs
           && !matchesByPosition.containsKey(location.position())) {
-        byte[] bytes = candidate.encodeMessage().getBytes(row.offsetBase());
-        matchesByPosition.put(location.position(), bytes);
-        resultBytes += bytes.length;
+        Match match = new Match(candidate, row.offsetBase());
+        matchesByPosition.put(location.position(), match);
+        resultBytes += match.encodeMatch().length;
       }
     }
   }
@@ -201,24 +214,48 @@ final class KeySearch {
     return matchesByPosition.size() >= maxCount || resultBytes >= MAX_RESULT_BYTES;
   }
 
+  /** Returns why messages that the request asks for may be missing, or null if none is. */
+  private @Nullable String findIncompleteCause() {
+    if (matchesByPosition.size() >= Math.max(1, requestedCount)) {
+      return null;
+    }
+    if (isFull()) {
+      return "it has reached the limit of %d messages or %d MiB"
+          .formatted(MAX_RESULT_COUNT, MAX_RESULT_BYTES >> 20);
+    }
+    return windows.isEmpty() && deferredWindows.isEmpty()
+        ? null
+        : "its scan has reached the time limit";
+  }
+
   private RemotingResponse createResponse() {
+    String cause = findIncompleteCause();
+    String remark =
+        cause == null
+            ? ""
+            : "the search is incomplete, because %s; narrow the time range, or use 'pomelo message find'"
+                .formatted(cause);
     if (matchesByPosition.isEmpty()) {
-      return windows.isEmpty() && deferredWindows.isEmpty()
+      return cause == null
           ? RemotingResponse.ofError(
               ResponseCode.QUERY_NOT_FOUND, "no message has key '" + key + "'")
           : RemotingResponse.ofError(
-              ResponseCode.SYSTEM_ERROR,
-              "the search for key '%s' is incomplete, and has found nothing in %d s; narrow the time range, or use 'pomelo message find'"
-                  .formatted(key, MAX_SCAN_SECONDS));
+              ResponseCode.SYSTEM_ERROR, "key '" + key + "' was not found, but " + remark);
+    }
+    if (cause != null) {
+      matchesByPosition
+          .values()
+          .forEach(
+              match -> match.message().message().getProperties().put(INCOMPLETE_PROPERTY, "true"));
     }
     return new RemotingResponse(
         ResponseCode.SUCCESS,
-        "",
+        remark,
         Map.of(
             "indexLastUpdateTimestamp",
             Long.toString(gateway.getWallTimeMs()),
             "indexLastUpdatePhyoffset",
             "0"),
-        List.copyOf(matchesByPosition.values()));
+        matchesByPosition.values().stream().map(Match::encodeMatch).toList());
   }
 }

@@ -16,7 +16,6 @@ import io.pomelo.connector.cluster.MessageReader;
 import io.pomelo.connector.message.HostAddress;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.QueueDescription;
@@ -57,7 +56,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Searches a queue whose scan takes 100 s of virtual time. */
 class KeySearchTimeLimitTest {
@@ -67,6 +69,8 @@ class KeySearchTimeLimitTest {
   private static final long END_OFFSET = 100 * MESSAGES_PER_SECOND;
   private static final long CLIENT_TIMEOUT_MS = 18_000;
 
+  private long endOffset = END_OFFSET;
+  private int requestedCount = 64;
   private final ManualRuntime runtime = new ManualRuntime(1);
   private final NavigableMap<Long, RecordContent> recordsByOffset = new TreeMap<>();
   private final ClusterMetadata metadata =
@@ -103,12 +107,46 @@ class KeySearchTimeLimitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-key-search-omits-messages", message = "messages with the key")
-  void searchFindsALookupKeyBeyondTheTimeLimitOfItsScan() {
+  void resultThatLacksAMessageBeyondTheTimeLimitSaysSo() {
     addLookupKey(END_OFFSET - 1);
     addLookupKey(0);
 
-    assertThat(searchKey().bodyParts()).as("messages with the key").hasSize(2);
+    RemotingResponse response = searchKey();
+
+    assertThat(response.remark()).contains("incomplete", "time limit");
+    assertThat(listMessages(response))
+        .singleElement()
+        .asString()
+        .contains(KeySearch.INCOMPLETE_PROPERTY);
+  }
+
+  @Test
+  void completeResultHasNoMark() {
+    endOffset = MESSAGES_PER_SECOND;
+    addLookupKey(0);
+    addLookupKey(endOffset - 1);
+
+    RemotingResponse response = searchKey();
+
+    assertThat(response.remark()).isEmpty();
+    assertThat(listMessages(response))
+        .hasSize(2)
+        .noneMatch(message -> message.contains(KeySearch.INCOMPLETE_PROPERTY));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"64, false", "65, true"})
+  void resultIsMarkedIfItsLimitIsBelowTheRequestedCount(int count, boolean isMarked) {
+    requestedCount = count;
+    LongStream.range(END_OFFSET - 100, END_OFFSET).forEach(this::addLookupKey);
+
+    assertThat(listMessages(searchKey()))
+        .hasSize(64)
+        .allMatch(message -> message.contains(KeySearch.INCOMPLETE_PROPERTY) == isMarked);
+  }
+
+  private static List<String> listMessages(RemotingResponse response) {
+    return response.bodyParts().stream().map(bytes -> new String(bytes, UTF_8)).toList();
   }
 
   private void addLookupKey(long offset) {
@@ -130,7 +168,7 @@ class KeySearchTimeLimitTest {
         new Row(
             new LocalQueue(topic, topic.listQueues().getFirst()),
             0,
-            new QueueDescription(0, 0, END_OFFSET, QueueDescription.NO_SUBSCRIPTION),
+            new QueueDescription(0, 0, endOffset, QueueDescription.NO_SUBSCRIPTION),
             0);
 
     CompletableFuture<RemotingResponse> response = search.searchQueues(List.of(row));
@@ -141,7 +179,7 @@ class KeySearchTimeLimitTest {
   }
 
   /** Only a connection can create a request. */
-  private static KeySearch createSearch(Gateway gateway) {
+  private KeySearch createSearch(Gateway gateway) {
     List<KeySearch> searches = new ArrayList<>();
     RequestDispatcher dispatcher = new RequestDispatcher();
     dispatcher.registerHandler(
@@ -154,7 +192,14 @@ class KeySearchTimeLimitTest {
     RemotingConnection.serveChannel(channel, null, new ConnectionBudgets(1 << 20), dispatcher);
     Map<String, String> fields =
         Map.of(
-            "key", KEY, "maxNum", "64", "beginTimestamp", "0", "endTimestamp", "" + Long.MAX_VALUE);
+            "key",
+            KEY,
+            "maxNum",
+            "" + requestedCount,
+            "beginTimestamp",
+            "0",
+            "endTimestamp",
+            "" + Long.MAX_VALUE);
     ByteBuf frame = Unpooled.buffer();
     HeaderFormat.JSON.writeFrame(
         frame,
