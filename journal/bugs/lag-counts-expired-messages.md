@@ -6,6 +6,16 @@
 - **Fix:** The lag of a subscription without members uses the search that dead letters already had (`ExpiredOffsets`), and a listing waits for it. The reset command finds each queue's oldest message for its counts.
 - **Test:** `RetentionServiceTest#lagOmitsDroppedMessages` and `CommandSafetyTest#resetDoesNotCountExpiredMessagesAsReplayed`. Both failed before. A first version of the former passed without the fix, because its two entries were in no file.
 - **Rejected:** Moving the reset's own offsets to the search's result, because a failed search would then prevent a reset.
-- **Open:** The metric cannot wait for a search, so it follows an expiry one scrape later, for 16 queues a scrape. The first reproducer therefore still fails, and so does
-  `RetentionServiceTest#firstLagMetricOmitsDroppedMessages`, as expected. By reading, the lag of a group with members includes expired messages until its next commit.
 - **Cost:** Index reads after each expiry below a stopped group, when its lag is read, and one more request for each queue of a reset.
+
+## Metrics, groups with members, and mqadmin
+
+- **Symptom:** The metric followed an expiry one scrape later, for 16 queues a scrape. A group with members was not searched at all, and a listing gave up after 64 rounds or an
+  unreadable index. By reading, `mqadmin consumerProgress` and `topicStatus` used the start of the first index file too.
+- **Fix:** Every lag and count runs in `ExpiredOffsets.runQuery`, which waits for all searches that it needs. The metrics' thread waits for it for 2 s, and otherwise omits the consumer
+  series. A request fails as retryable if an index is unreadable. The Remoting statistics ask `DESCRIBE_QUEUES` for exact start offsets.
+- **Cost:** None if the entry at the watermark is in memory. Otherwise one search for each queue, which is repeated after an expiry only if the topic drops its backlog, or if the topic
+  or any subscription has changed. Without that rule, each scrape of an overloaded leader would search all of its lagging queues.
+- **Rejected:** Replicating the first unexpired offset. An expiry by age reads no index now, and would need a search of every queue every 5 s, whether or not anybody reads a lag.
+- **Test:** `RetentionServiceTest#firstLagMetricOmitsDroppedMessages`, which was an expected failure and now waits for the asynchronous result, `#lagOfAGroupWithMembersOmitsDroppedMessages`,
+  `#lagMetricFollowsEachExpiry` and `#exactStartOffsetFollowsTheDroppedMessages`.

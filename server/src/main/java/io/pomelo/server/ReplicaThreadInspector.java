@@ -1,6 +1,7 @@
 package io.pomelo.server;
 
 import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.inspection.SubscriptionStatus;
@@ -17,10 +18,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs each query as a task of the replica thread. */
 final class ReplicaThreadInspector implements NodeInspector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaThreadInspector.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** Far below a scrape's usual timeout, so that a slow disk does not hide the other metrics. */
+  private static final Duration INDEX_READ_TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeRouter router;
   private final Executor replicaThread;
@@ -52,18 +59,31 @@ final class ReplicaThreadInspector implements NodeInspector {
   }
 
   @Override
-  public Map<String, Long> countUnresolvedDeadLetters() throws IOException {
-    return queryIfLeader(ConsumerService::countUnresolvedDeadLetters).orElse(Map.of());
+  public Optional<Map<String, Long>> countUnresolvedDeadLetters() throws IOException {
+    return queryIfLeader(ConsumerService::countUnresolvedDeadLetters);
   }
 
-  private <T> Optional<T> queryIfLeader(Function<ConsumerService, T> query) throws IOException {
-    return runTask(
-        () ->
-            router
-                .getReplicas()
-                .map(NodeReplicas::getBrokerReplica)
-                .filter(replica -> replica.isLeader())
-                .map(replica -> query.apply(replica.getStateMachine().getConsumers())));
+  /** Returns nothing on a follower, or if the query's reads of the indexes fail or time out. */
+  private <T> Optional<T> queryIfLeader(Function<ConsumerService, CompletableFuture<T>> query)
+      throws IOException {
+    Optional<CompletableFuture<T>> result =
+        runTask(
+            () ->
+                router
+                    .getReplicas()
+                    .map(NodeReplicas::getBrokerReplica)
+                    .filter(replica -> replica.isLeader())
+                    .map(replica -> query.apply(replica.getStateMachine().getConsumers())));
+    if (result.isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          Futures.awaitResult(result.get(), INDEX_READ_TIMEOUT, "a read of queue indexes"));
+    } catch (IOException | PomeloException e) {
+      LOGGER.warn("The metrics omit the consumer groups: {}", e.getMessage());
+      return Optional.empty();
+    }
   }
 
   private <T> T runTask(Supplier<T> task) throws IOException {

@@ -37,6 +37,7 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Connects consumer groups, delivery streams and fetches to the broker's events. */
@@ -58,7 +59,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   public ConsumerService(
       BrokerContext context, Checkpoint checkpoint, QueueTable queueTable, ReplicaBacklog backlog) {
     groups = new GroupState(context, checkpoint, queueTable);
-    expiredOffsets = new ExpiredOffsets(queueTable);
+    expiredOffsets = new ExpiredOffsets(queueTable, groups::getSubscriptionVersion);
     deadLetters = new DeadLetterBacklog(queueTable, context.groupId(), groups, expiredOffsets);
     synchronizer = new SubscriptionSynchronizer(context, groups);
     coordinator = new GroupCoordinator(context, groups, synchronizer, expiredOffsets);
@@ -72,7 +73,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     memberFilters = new MemberFilterTable(context, checkpoint, groups);
     ReplicaHealth health = new ReplicaHealth(context);
     streams = new StreamService(context, queueTable, groups, readScheduler, health, backlog);
-    fetches = new FetchService(context, queueTable, groups, readScheduler, health);
+    fetches = new FetchService(context, queueTable, groups, expiredOffsets, readScheduler, health);
     queueTable.addListener(this);
   }
 
@@ -151,8 +152,8 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   }
 
   /** See {@link DeadLetterBacklog#countUnresolved()}. */
-  public Map<String, Long> countUnresolvedDeadLetters() {
-    return deadLetters.countUnresolved();
+  public CompletableFuture<Map<String, Long>> countUnresolvedDeadLetters() {
+    return expiredOffsets.runQuery(deadLetters::countUnresolved);
   }
 
   /**
@@ -165,8 +166,8 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   }
 
   /** Returns a page of all subscriptions, as LIST_SUBSCRIPTIONS does. */
-  public Page<SubscriptionStatus> listSubscriptions(Cursor cursor) {
-    return coordinator.listSubscriptions(cursor);
+  public CompletableFuture<Page<SubscriptionStatus>> listSubscriptions(Cursor cursor) {
+    return expiredOffsets.runQuery(() -> coordinator.listSubscriptions(cursor));
   }
 
   @Override

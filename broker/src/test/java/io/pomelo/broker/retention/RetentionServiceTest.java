@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
+import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.DescribeQueuesRequest;
+import io.pomelo.protocol.consumer.DescribeQueuesResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.Request;
@@ -27,6 +29,7 @@ import io.pomelo.protocol.metadata.TransactionOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -264,14 +267,14 @@ class RetentionServiceTest {
     new TestSubscription(fixture, deadLetters, "reader").acknowledgeUpTo(3);
     advanceAndReclaim(2 * RETENTION_MS);
     assertThat(fixture.readBodies(deadLetters.name())).containsExactly("0", "1", "2");
-    assertThat(fixture.getBroker().getConsumers().countUnresolvedDeadLetters())
+    assertThat(awaitResult(fixture.getBroker().getConsumers().countUnresolvedDeadLetters()))
         .containsExactly(Map.entry("stock", 3L));
 
     new TestSubscription(fixture, deadLetters, SubscriptionId.RESOLVING_GROUP).acknowledgeUpTo(2);
     advanceAndReclaim(0);
 
     assertThat(fixture.readBodies(deadLetters.name())).containsExactly("2");
-    assertThat(fixture.getBroker().getConsumers().countUnresolvedDeadLetters())
+    assertThat(awaitResult(fixture.getBroker().getConsumers().countUnresolvedDeadLetters()))
         .containsExactly(Map.entry("stock", 1L));
   }
 
@@ -287,7 +290,7 @@ class RetentionServiceTest {
     fixture.advanceMs(6000);
 
     assertThat(fixture.readBodies(deadLetters.name())).containsExactly("recent");
-    assertThat(fixture.getBroker().getConsumers().countUnresolvedDeadLetters())
+    assertThat(awaitResult(fixture.getBroker().getConsumers().countUnresolvedDeadLetters()))
         .containsExactly(Map.entry("stock", 1L));
   }
 
@@ -307,16 +310,61 @@ class RetentionServiceTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "lag-counts-expired-messages", message = "to contain exactly")
   void firstLagMetricOmitsDroppedMessages() {
     dropHalfOfABacklog();
 
-    assertThat(fixture.getBroker().getConsumers().listSubscriptions(Cursor.START).items())
-        .extracting(SubscriptionStatus::lag)
-        .containsExactly(10_000L);
+    assertThat(readLagMetrics()).containsExactly(10_000L);
   }
 
-  private void dropHalfOfABacklog() {
+  @Test
+  void lagOfAGroupWithMembersOmitsDroppedMessages() {
+    TopicMetadata clicks = dropHalfOfABacklog();
+    TestMember.joinGroup(fixture, "analytics", 2, clicks);
+
+    assertThat(readLagMetrics()).containsExactly(10_000L);
+  }
+
+  @Test
+  void lagMetricFollowsEachExpiry() {
+    TopicMetadata clicks = dropHalfOfABacklog();
+    assertThat(readLagMetrics()).containsExactly(10_000L);
+
+    producer.send(TestMessage.of(clicks, "a", "click"));
+    advanceAndReclaim(RETENTION_MS / 2);
+    fixture.advanceMs(6000);
+
+    assertThat(readLagMetrics()).containsExactly(1L);
+  }
+
+  @Test
+  void exactStartOffsetFollowsTheDroppedMessages() {
+    TopicMetadata clicks = dropHalfOfABacklog();
+
+    DescribeQueuesResponse response =
+        fixture
+            .executeRequest(
+                new RecordingConnection(),
+                FrameType.DESCRIBE_QUEUES,
+                new DescribeQueuesRequest(clicks.topicId(), 0, "", /* needsExactStart= */ true))
+            .decodeBody(DescribeQueuesResponse::decode);
+
+    assertThat(response.queues().getFirst().startOffset()).isEqualTo(10_000);
+  }
+
+  private List<Long> readLagMetrics() {
+    return awaitResult(fixture.getBroker().getConsumers().listSubscriptions(Cursor.START))
+        .items()
+        .stream()
+        .map(SubscriptionStatus::lag)
+        .toList();
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> result) {
+    fixture.runUntilIdle();
+    return result.resultNow();
+  }
+
+  private TopicMetadata dropHalfOfABacklog() {
     TopicMetadata clicks =
         fixture.createTopic(
             "clicks", 1, TopicConfig.DEFAULT.withBacklogQuota(0, BacklogPolicy.DROP));
@@ -331,6 +379,7 @@ class RetentionServiceTest {
       advanceAndReclaim(RETENTION_MS / 2);
     }
     fixture.advanceMs(6000);
+    return clicks;
   }
 
   @Test

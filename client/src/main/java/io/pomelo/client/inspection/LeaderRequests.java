@@ -262,11 +262,18 @@ public final class LeaderRequests {
 
   public CompletableFuture<List<QueueDescription>> describeQueues(
       int groupId, TopicMetadata topic, String consumerGroup) {
+    return describeQueues(groupId, topic, consumerGroup, /* needsExactStart= */ false);
+  }
+
+  /** See {@link DescribeQueuesRequest#needsExactStart}. */
+  public CompletableFuture<List<QueueDescription>> describeQueues(
+      int groupId, TopicMetadata topic, String consumerGroup, boolean needsExactStart) {
     return sendRead(
         groupId,
         new Call<>(
             FrameType.DESCRIBE_QUEUES,
-            new DescribeQueuesRequest(topic.topicId(), topic.layoutVersion(), consumerGroup),
+            new DescribeQueuesRequest(
+                topic.topicId(), topic.layoutVersion(), consumerGroup, needsExactStart),
             response -> DescribeQueuesResponse.decode(response).queues()),
         List.of());
   }

@@ -10,18 +10,31 @@ import io.pomelo.protocol.Wire;
  * REPLICA_UNAVAILABLE.
  *
  * @param consumerGroup the group whose watermarks to report, or empty
+ * @param needsExactStart whether each start offset must be the first unexpired one, which can take
+ *     reads of the indexes
  */
-public record DescribeQueuesRequest(int topicId, long requiredMetadataVersion, String consumerGroup)
+public record DescribeQueuesRequest(
+    int topicId, long requiredMetadataVersion, String consumerGroup, boolean needsExactStart)
     implements Encodable {
+  public DescribeQueuesRequest(int topicId, long requiredMetadataVersion, String consumerGroup) {
+    this(topicId, requiredMetadataVersion, consumerGroup, false);
+  }
+
   @Override
   public void encode(ByteBuf target) {
     Wire.writeVarInt(target, topicId);
     target.writeLong(requiredMetadataVersion);
     Wire.writeString(target, consumerGroup);
+    if (needsExactStart) {
+      target.writeBoolean(true);
+    }
   }
 
   public static DescribeQueuesRequest decode(ByteBuf source) {
     return new DescribeQueuesRequest(
-        Wire.readVarInt(source), source.readLong(), Wire.readString(source));
+        Wire.readVarInt(source),
+        source.readLong(),
+        Wire.readString(source),
+        source.isReadable() && source.readBoolean());
   }
 }

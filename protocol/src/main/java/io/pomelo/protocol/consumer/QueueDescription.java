@@ -6,7 +6,8 @@ import io.pomelo.protocol.Encodable;
 /**
  * The offsets of one queue.
  *
- * @param startOffset all lower offsets have expired; some higher ones may have too
+ * @param startOffset all lower offsets have expired; some higher ones may have too, unless the
+ *     request needs an exact start
  * @param endOffset the offset of the next message
  * @param watermark the consumer group's committed watermark, or {@link #NO_SUBSCRIPTION}
  */

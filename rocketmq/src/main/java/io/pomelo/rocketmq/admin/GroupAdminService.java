@@ -255,7 +255,7 @@ public final class GroupAdminService {
                         .filter(
                             topic -> requestedTopics.isEmpty() || requestedTopics.contains(topic))
                         .toList(),
-                    topic -> tables.readRows(topic, group)))
+                    topic -> tables.readExactRows(topic, group)))
         .thenCompose(
             rows ->
                 tables.createResponse(

@@ -40,6 +40,16 @@ final class OffsetTables {
    * Returns a row without a time for each of the topic's queues here. {@code group} may be empty.
    */
   CompletableFuture<List<Row>> readRows(String topic, String group) {
+    return readRows(topic, group, /* needsExactStart= */ false);
+  }
+
+  /** Like {@link #readRows}, for statistics: no expired message follows a row's start offset. */
+  CompletableFuture<List<Row>> readExactRows(String topic, String group) {
+    return readRows(topic, group, /* needsExactStart= */ true);
+  }
+
+  private CompletableFuture<List<Row>> readRows(
+      String topic, String group, boolean needsExactStart) {
     return gateway
         .loadQueues(topic)
         .thenCompose(
@@ -51,7 +61,8 @@ final class OffsetTables {
                   queues.stream()
                       .collect(Collectors.toMap(LocalQueue::getQueueId, Function.identity()));
               return requests
-                  .describeQueues(gateway.getGroupId(), queues.getFirst().topic(), group)
+                  .describeQueues(
+                      gateway.getGroupId(), queues.getFirst().topic(), group, needsExactStart)
                   .thenCombine(
                       gateway.getOffsetBases().loadBase(queues.getLast()),
                       (descriptions, base) -> {

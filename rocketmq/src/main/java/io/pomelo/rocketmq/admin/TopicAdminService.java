@@ -170,7 +170,7 @@ public final class TopicAdminService {
 
   private CompletableFuture<RemotingResponse> readStatistics(RemotingRequest request) {
     return tables
-        .readRows(request.getTopic(), "")
+        .readExactRows(request.getTopic(), "")
         .thenCompose(
             rows ->
                 tables.createResponse(

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +130,11 @@ final class PrometheusExporter {
   /** A group has a series before its dead-letter topic exists. */
   private void collectDeadLetterMetrics(
       List<ConsumerGroupTotals> groups, List<MetricSample> samples) throws IOException {
-    Map<String, Long> countsByGroup = new HashMap<>(inspector.countUnresolvedDeadLetters());
+    Optional<Map<String, Long>> counts = inspector.countUnresolvedDeadLetters();
+    if (counts.isEmpty()) {
+      return;
+    }
+    Map<String, Long> countsByGroup = new HashMap<>(counts.get());
     groups.forEach(group -> countsByGroup.putIfAbsent(group.name(), 0L));
     countsByGroup.remove(SubscriptionId.RESOLVING_GROUP, 0L);
     List<ConsumerGroupTotals> parts =

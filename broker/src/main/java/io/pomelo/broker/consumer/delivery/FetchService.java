@@ -1,5 +1,6 @@
 package io.pomelo.broker.consumer.delivery;
 
+import io.pomelo.broker.consumer.progress.ExpiredOffsets;
 import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.TagFilter;
 import io.pomelo.broker.consumer.state.TopicLookup;
@@ -31,6 +32,7 @@ public final class FetchService {
   private final QueueTable queueTable;
   private final QueueIndexStore indexStore;
   private final GroupState groups;
+  private final ExpiredOffsets expiredOffsets;
   private final ReadScheduler readScheduler;
   private final ReplicaHealth health;
   private final RecordIds recordIds;
@@ -41,10 +43,12 @@ public final class FetchService {
       BrokerContext context,
       QueueTable queueTable,
       GroupState groups,
+      ExpiredOffsets expiredOffsets,
       ReadScheduler readScheduler,
       ReplicaHealth health) {
     this.queueTable = queueTable;
     this.groups = groups;
+    this.expiredOffsets = expiredOffsets;
     this.readScheduler = readScheduler;
     this.health = health;
     recordIds = context.recordIds();
@@ -114,23 +118,28 @@ public final class FetchService {
 
   private void handleDescribeQueues(Request request, DescribeQueuesRequest describe) {
     health.checkAvailability();
-    TopicMetadata topic =
-        TopicLookup.getTopic(queueTable, describe.topicId(), describe.requiredMetadataVersion());
-    request.sendResponse(
-        new DescribeQueuesResponse(
-            topic.listQueues(brokerGroupId).stream()
-                .map(queue -> describeQueue(queue.queueId(), describe.consumerGroup()))
-                .toList(),
-            queueTable.getMetadata().getVersion(),
-            recordIds.getRestoreGeneration()));
+    expiredOffsets.answerRequest(request, () -> describeQueues(describe));
   }
 
-  private QueueDescription describeQueue(int queueId, String consumerGroup) {
+  private DescribeQueuesResponse describeQueues(DescribeQueuesRequest describe) {
+    TopicMetadata topic =
+        TopicLookup.getTopic(queueTable, describe.topicId(), describe.requiredMetadataVersion());
+    return new DescribeQueuesResponse(
+        topic.listQueues(brokerGroupId).stream()
+            .map(queue -> describeQueue(queue.queueId(), describe))
+            .toList(),
+        queueTable.getMetadata().getVersion(),
+        recordIds.getRestoreGeneration());
+  }
+
+  private QueueDescription describeQueue(int queueId, DescribeQueuesRequest describe) {
     return new QueueDescription(
         queueId,
-        indexStore.getStartOffset(queueId),
+        describe.needsExactStart()
+            ? expiredOffsets.getFirstOffset(queueId)
+            : indexStore.getStartOffset(queueId),
         indexStore.getEndOffset(queueId),
-        groups.getWatermark(consumerGroup, queueId));
+        groups.getWatermark(describe.consumerGroup(), queueId));
   }
 
   private final class PendingFetch implements BatchRead.Listener {

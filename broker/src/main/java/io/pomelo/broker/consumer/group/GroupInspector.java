@@ -34,7 +34,6 @@ import io.pomelo.protocol.security.Privilege;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Answers operators' questions about subscriptions, and collects the members' blocked keys. */
@@ -48,9 +47,6 @@ final class GroupInspector {
   private static final int SUBSCRIPTION_COST = 16;
   private static final int MAX_PAGE_QUEUES = 1024;
   private static final int MAX_PAGE_MESSAGES = 512;
-
-  /** Bounds a response's wait while messages keep expiring, or an index is unreadable. */
-  private static final int MAX_SEARCH_ROUNDS = 64;
 
   private interface Listing {
     Page<?> readPage(Subscription subscription, int firstIndex, Principal principal);
@@ -80,7 +76,7 @@ final class GroupInspector {
     dispatcher.registerLeaderHandler(
         FrameType.LIST_SUBSCRIPTIONS,
         ListSubscriptionsRequest::decode,
-        (request, list) -> sendPage(request, () -> listSubscriptions(list), MAX_SEARCH_ROUNDS));
+        (request, list) -> expiredOffsets.answerRequest(request, () -> listSubscriptions(list)));
     registerListing(
         dispatcher,
         FrameType.LIST_QUEUE_PROGRESS,
@@ -126,7 +122,7 @@ final class GroupInspector {
         type,
         SubscriptionPageRequest::decode,
         (request, page) ->
-            sendPage(
+            expiredOffsets.answerRequest(
                 request,
                 () -> {
                   Subscription subscription = directory.findSubscription(page.subscription());
@@ -136,18 +132,7 @@ final class GroupInspector {
                           subscription,
                           Math.clamp(page.cursor().major(), 0, Integer.MAX_VALUE),
                           request.connection().getPrincipal());
-                },
-                MAX_SEARCH_ROUNDS));
-  }
-
-  /** Reads the page again if its lags have started searches for expired messages. */
-  private void sendPage(Request request, Supplier<Page<?>> pageReader, int remainingRounds) {
-    Page<?> page = pageReader.get();
-    if (expiredOffsets.isSearching() && remainingRounds > 0) {
-      expiredOffsets.runAfterSearches(() -> sendPage(request, pageReader, remainingRounds - 1));
-    } else {
-      request.sendResponse(page);
-    }
+                }));
   }
 
   private void handleReport(Request request, ReportFailuresRequest report) {
@@ -237,15 +222,10 @@ final class GroupInspector {
   private long computeLag(Subscription subscription, int slot) {
     int queueId = subscription.getQueues().getQueueId(slot);
     ProgressTable progress = subscription.getProgress();
-    long endOffset = indexStore.getEndOffset(queueId);
-    long lag = progress.countUnacknowledged(slot, indexStore.getStartOffset(queueId), endOffset);
-    // A member soon commits a watermark above the expired messages, so its lag needs no search.
-    boolean hasMembers =
-        !subscription.getMembers().isEmpty()
-            || subscription.getSelfAssignment().getMemberCount() > 0;
-    return lag == 0 || hasMembers
-        ? lag
-        : progress.countUnacknowledged(slot, expiredOffsets.getExpiredOffset(queueId), endOffset);
+    return progress.countUnacknowledged(
+        slot,
+        expiredOffsets.skipExpiredOffsets(queueId, progress.getWatermark(slot)),
+        indexStore.getEndOffset(queueId));
   }
 
   private Page<QueueStatus> listQueues(Subscription subscription, int firstSlot) {

@@ -107,8 +107,11 @@ public final class DeadLetterBacklog {
   }
 
   private QueueProgress getResolvedOffsets(int queueId) {
-    return Objects.requireNonNullElse(
-            state.findProgress(SubscriptionId.RESOLVING_GROUP, queueId), NO_PROGRESS)
-        .mergeWith(new QueueProgress(expiredOffsets.getExpiredOffset(queueId), List.of()));
+    QueueProgress progress =
+        Objects.requireNonNullElse(
+            state.findProgress(SubscriptionId.RESOLVING_GROUP, queueId), NO_PROGRESS);
+    return progress.mergeWith(
+        new QueueProgress(
+            expiredOffsets.skipExpiredOffsets(queueId, progress.watermark()), List.of()));
   }
 }

@@ -2,89 +2,236 @@ package io.pomelo.broker.consumer.progress;
 
 import io.pomelo.broker.queue.OffsetSearch;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.index.QueueIndexStore;
+import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first unexpired offsets of queues, which only a search of the index can tell. This is local
- * state, which is refreshed when it is read.
+ * state. Its getters return lower bounds and start the searches that are missing, for which {@link
+ * #runQuery} waits.
  */
 public final class ExpiredOffsets {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ExpiredOffsets.class);
   private static final int MAX_ACTIVE_SEARCHES = 16;
 
-  /** The messages below {@code offset} had expired when the queue had {@code expiredPosition}. */
-  private record ExpiredPrefix(int topicId, long expiredPosition, long offset) {}
+  /** Bounds the memory of the queries that a stalled disk delays. */
+  private static final int MAX_WAITING_QUERIES = 256;
+
+  /** {@code offset} was the first unexpired one when the queue had the other values. */
+  private record ExpiredPrefix(
+      TopicMetadata topic, long subscriptionVersion, long expiredPosition, long offset) {}
 
   private final QueueTable queueTable;
+  private final QueueIndexStore indexStore;
+  private final LongSupplier subscriptionVersion;
   private final Map<Integer, ExpiredPrefix> prefixesByQueueId = new HashMap<>();
-  private final List<Runnable> waitingActions = new ArrayList<>();
+  private final Map<Integer, CompletableFuture<Void>> searchesByQueueId = new HashMap<>();
+  private final ArrayDeque<Integer> waitingQueueIds = new ArrayDeque<>();
+  private final IndexEntries entry = new IndexEntries(1);
   private int activeSearchCount;
+  private int waitingQueryCount;
+  private boolean isStartingSearches;
 
-  public ExpiredOffsets(QueueTable queueTable) {
+  /** The searches that the running query needs. */
+  private @Nullable List<CompletableFuture<Void>> neededSearches;
+
+  /** {@code subscriptionVersion} rises whenever a subscription is created or moved back. */
+  public ExpiredOffsets(QueueTable queueTable, LongSupplier subscriptionVersion) {
     this.queueTable = queueTable;
+    this.subscriptionVersion = subscriptionVersion;
+    indexStore = queueTable.getIndexStore();
   }
 
   public void removeDeletedQueues() {
     prefixesByQueueId
         .entrySet()
-        .removeIf(
-            entry -> {
-              TopicMetadata topic = queueTable.findTopic(entry.getKey());
-              return topic == null || topic.topicId() != entry.getValue().topicId();
-            });
+        .removeIf(known -> !isQueueOf(known.getKey(), known.getValue().topic()));
   }
 
-  /** Returns a lower bound of the first unexpired offset, which is exact soon after a call. */
-  public long getExpiredOffset(int queueId) {
+  /**
+   * Returns the result of {@code query} after the searches that it needs, which fails if an index
+   * is unreadable. The query may run twice, and must have no other effect.
+   */
+  public <T> CompletableFuture<T> runQuery(Supplier<T> query) {
+    List<CompletableFuture<Void>> searches = new ArrayList<>();
+    T result;
+    neededSearches = searches;
+    try {
+      result = query.get();
+    } finally {
+      neededSearches = null;
+    }
+    if (searches.isEmpty()) {
+      return CompletableFuture.completedFuture(result);
+    }
+    if (waitingQueryCount == MAX_WAITING_QUERIES) {
+      return CompletableFuture.failedFuture(
+          new PomeloException(
+              ErrorCode.OVERLOADED,
+              MAX_WAITING_QUERIES + " queries wait for reads of queue indexes"));
+    }
+    waitingQueryCount++;
+    return CompletableFuture.allOf(searches.toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> waitingQueryCount--)
+        .thenApply(_ -> query.get());
+  }
+
+  /** Answers {@code request} with the result of {@link #runQuery}. */
+  public void answerRequest(Request request, Supplier<? extends Encodable> query) {
+    var _ =
+        runQuery(query)
+            .whenComplete(
+                (response, failure) -> {
+                  if (failure == null) {
+                    request.sendResponse(response);
+                  } else {
+                    sendFailure(request, Objects.requireNonNullElse(failure.getCause(), failure));
+                  }
+                });
+  }
+
+  private static void sendFailure(Request request, Throwable failure) {
+    // A failed read starts a repair, so the client retries.
+    request.sendError(
+        failure instanceof PomeloException refusal
+            ? refusal.getErrorCode()
+            : ErrorCode.REPLICA_UNAVAILABLE,
+        String.valueOf(failure.getMessage()));
+  }
+
+  /** Returns the first unexpired offset of an existing queue. */
+  public long getFirstOffset(int queueId) {
+    return skipExpiredOffsets(queueId, 0, /* isWatermark= */ false);
+  }
+
+  /** Returns the first unexpired offset from a subscription's {@code watermark} on. */
+  public long skipExpiredOffsets(int queueId, long watermark) {
+    return skipExpiredOffsets(queueId, watermark, /* isWatermark= */ true);
+  }
+
+  private long skipExpiredOffsets(int queueId, long minOffset, boolean isWatermark) {
+    long endOffset = indexStore.getEndOffset(queueId);
     if (!queueTable.hasRetainedMessages(queueId)) {
       prefixesByQueueId.remove(queueId);
-      return queueTable.getIndexStore().getEndOffset(queueId);
+      return Math.max(minOffset, endOffset);
     }
-    int topicId = Objects.requireNonNull(queueTable.findTopic(queueId)).topicId();
-    long expiredPosition = queueTable.getExpiredPosition(queueId);
-    ExpiredPrefix known = prefixesByQueueId.getOrDefault(queueId, new ExpiredPrefix(topicId, 0, 0));
-    if (known.expiredPosition() < expiredPosition && activeSearchCount < MAX_ACTIVE_SEARCHES) {
+    ExpiredPrefix known = prefixesByQueueId.get(queueId);
+    long offset =
+        Math.max(
+            minOffset,
+            Math.max(indexStore.getStartOffset(queueId), known == null ? 0 : known.offset()));
+    if (offset < endOffset
+        && (known == null || !isCurrent(queueId, known, isWatermark))
+        && !isCachedAndUnexpired(queueId, offset)) {
+      requestSearch(queueId);
+    }
+    return offset;
+  }
+
+  /**
+   * Unless a topic drops its backlog, expiry passes no watermark. A lagging subscription therefore
+   * needs no further search while the topic and the subscriptions stay the same.
+   */
+  private boolean isCurrent(int queueId, ExpiredPrefix known, boolean isWatermark) {
+    return known.expiredPosition() >= queueTable.getExpiredPosition(queueId)
+        || (isWatermark
+            && known.topic().config().backlogPolicy() != BacklogPolicy.DROP
+            && known.topic().version() == getTopic(queueId).version()
+            && known.subscriptionVersion() == subscriptionVersion.getAsLong());
+  }
+
+  private boolean isCachedAndUnexpired(int queueId, long offset) {
+    return indexStore.readCached(queueId, offset, 1, entry)
+        && entry.getVisiblePosition(0) >= queueTable.getExpiredPosition(queueId);
+  }
+
+  private void requestSearch(int queueId) {
+    CompletableFuture<Void> search = searchesByQueueId.get(queueId);
+    if (search == null) {
+      search = new CompletableFuture<>();
+      searchesByQueueId.put(queueId, search);
+      waitingQueueIds.add(queueId);
+      startSearches();
+    }
+    if (neededSearches != null) {
+      neededSearches.add(search);
+    }
+  }
+
+  /** A search can finish at once, which must not nest further starts. */
+  private void startSearches() {
+    if (isStartingSearches) {
+      return;
+    }
+    isStartingSearches = true;
+    while (activeSearchCount < MAX_ACTIVE_SEARCHES && !waitingQueueIds.isEmpty()) {
       activeSearchCount++;
-      ExpiredPrefix pending = new ExpiredPrefix(topicId, expiredPosition, known.offset());
-      prefixesByQueueId.put(queueId, pending);
-      OffsetSearch.findOffset(
-          queueTable,
-          queueId,
-          expiredPosition,
-          offset ->
-              finishSearch(queueId, pending, new ExpiredPrefix(topicId, expiredPosition, offset)),
-          failure -> {
-            LOGGER.debug("The index of queue {} is unreadable", queueId, failure);
-            finishSearch(queueId, pending, known);
-          });
+      startSearch(waitingQueueIds.remove());
     }
-    return Math.max(
-        prefixesByQueueId.getOrDefault(queueId, known).offset(),
-        queueTable.getIndexStore().getStartOffset(queueId));
+    isStartingSearches = false;
   }
 
-  public boolean isSearching() {
-    return activeSearchCount > 0;
-  }
-
-  /** Runs {@code action} once no search is active. At least one must be active now. */
-  public void runAfterSearches(Runnable action) {
-    waitingActions.add(action);
-  }
-
-  private void finishSearch(int queueId, ExpiredPrefix pending, ExpiredPrefix result) {
-    prefixesByQueueId.replace(queueId, pending, result);
-    if (--activeSearchCount == 0) {
-      List<Runnable> actions = List.copyOf(waitingActions);
-      waitingActions.clear();
-      actions.forEach(Runnable::run);
+  private void startSearch(int queueId) {
+    TopicMetadata topic = queueTable.findTopic(queueId);
+    if (topic == null) {
+      finishSearch(queueId, null);
+      return;
     }
+    long version = subscriptionVersion.getAsLong();
+    long expiredPosition = queueTable.getExpiredPosition(queueId);
+    OffsetSearch.findOffset(
+        queueTable,
+        queueId,
+        expiredPosition,
+        offset -> {
+          if (isQueueOf(queueId, topic)) {
+            prefixesByQueueId.put(
+                queueId, new ExpiredPrefix(topic, version, expiredPosition, offset));
+          }
+          finishSearch(queueId, null);
+        },
+        failure -> finishSearch(queueId, failure));
+  }
+
+  private void finishSearch(int queueId, @Nullable IOException failure) {
+    activeSearchCount--;
+    CompletableFuture<Void> search = Objects.requireNonNull(searchesByQueueId.remove(queueId));
+    if (failure == null) {
+      search.complete(null);
+    } else {
+      search.completeExceptionally(
+          new IOException(
+              "cannot tell which messages of queue "
+                  + queueId
+                  + " have expired: "
+                  + failure.getMessage(),
+              failure));
+    }
+    startSearches();
+  }
+
+  private TopicMetadata getTopic(int queueId) {
+    return Objects.requireNonNull(queueTable.findTopic(queueId));
+  }
+
+  private boolean isQueueOf(int queueId, TopicMetadata topic) {
+    TopicMetadata current = queueTable.findTopic(queueId);
+    return current != null && current.topicId() == topic.topicId();
   }
 }

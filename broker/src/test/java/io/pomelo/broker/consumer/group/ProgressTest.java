@@ -182,7 +182,7 @@ class ProgressTest {
 
     joinGroup(fixture, "stock", 1, orders, metadata.getTopic("moved"));
 
-    assertThat(getConsumers().listSubscriptions(Cursor.START).items())
+    assertThat(getConsumers().listSubscriptions(Cursor.START).resultNow().items())
         .map(SubscriptionStatus::topicId)
         .containsExactly(orders.topicId());
   }
