@@ -17,7 +17,11 @@ Their extent is unknown after a start, so the log writer reads each remaining se
 
 - **Test:** `TruncatedRecordTest`. Its truncation case was an expected failure before.
 - **Cost:** The first write after a truncation waits for one more sync. After a start, it waits for about 15 MiB of reads. Neither was measured.
-- **Open, without an attempt:** A disk that loses the zeros too, for which `#lostErasureAndLostWriteDoNotExposeARecordOfATruncatedEntry` is expected to fail.
-  By reading, also device blocks under a new segment that was only allocated; and unsynced entries that a power loss
+
+## Stale records that no erasure removes
+
+- **Cases:** A disk that loses the zeros too. By reading, also device blocks under a new segment that was only allocated; and unsynced entries that a power loss
   kept beyond a gap of 5 MiB. Each also needs a write that is lost after `fdatasync`, and an old record of equal size at the same offset.
-  Closing them needs the position and the term in each record's checksum, which producers compute and released logs lack. That changes the record format and every reader, so it was not tried.
+- **Wrong guess:** That closing them needs the position in each record's checksum, and so a new record format.
+- **Fix:** From format version 4, [each reference stores its record's checksum](../record-references.md). Older references stay unverified until they expire.
+- **Test:** `TruncatedRecordTest#lostErasureAndLostWriteDoNotExposeARecordOfATruncatedEntry`, which was an expected failure, `StaleRecordTest`, and the simulator's `LOST_WRITE`.

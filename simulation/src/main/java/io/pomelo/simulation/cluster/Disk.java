@@ -1,5 +1,6 @@
 package io.pomelo.simulation.cluster;
 
+import io.netty.buffer.Unpooled;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.kernel.SeededRandom;
@@ -11,8 +12,10 @@ import io.pomelo.storage.file.FileTreeCopy;
 import io.pomelo.storage.file.MemoryFileSystem;
 import io.pomelo.storage.file.MemoryFileSystem.Operation;
 import io.pomelo.storage.file.OpenMode;
+import io.pomelo.storage.file.StaleBlocks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +50,7 @@ public final class Disk {
 
   private final Kernel kernel;
   private final long maxLatencyNanos;
-  private final Runnable onBitFlipped;
+  private final Runnable onDamaged;
   private final List<MemoryFileSystem.FaultInjector> injectors = new CopyOnWriteArrayList<>();
   private MemoryFileSystem fileSystem;
   private long maxExtraDelayNanos;
@@ -57,8 +60,8 @@ public final class Disk {
   private int stallCount;
   private boolean mayHoldDamage;
 
-  Disk(Kernel kernel, long maxLatencyNanos, Runnable onBitFlipped) {
-    this.onBitFlipped = onBitFlipped;
+  Disk(Kernel kernel, long maxLatencyNanos, Runnable onDamaged) {
+    this.onDamaged = onDamaged;
     this.kernel = kernel;
     this.maxLatencyNanos = maxLatencyNanos;
     eraseFiles();
@@ -68,7 +71,10 @@ public final class Disk {
     return fileSystem;
   }
 
-  /** Returns whether the disk has had a flipped bit, or a copy of one, since it was last erased. */
+  /**
+   * Returns whether the disk has had a flipped bit or a lost write, or a copy of one, since it was
+   * last erased.
+   */
   public boolean mayHoldDamage() {
     return mayHoldDamage;
   }
@@ -113,13 +119,57 @@ public final class Disk {
               long offset = drawFlipOffset(size);
               fileSystem.flipBit(file, offset);
               mayHoldDamage = true;
-              onBitFlipped.run();
+              onDamaged.run();
               kernel
                   .getTrace()
                   .recordEvent("fault", "flipped a bit of " + file + " at offset " + offset);
             }
           }
         });
+  }
+
+  /**
+   * Undoes the writes of up to {@code maxBlockCount} consecutive blocks of a log segment. Those
+   * that hold records and start at {@code minStaleOffset} or later then hold other records, and the
+   * rest hold zeros.
+   */
+  public void loseWrite(Path segment, int maxBlockCount, long minStaleOffset) {
+    runWithoutFaults(
+        () -> {
+          try (FileHandle handle = fileSystem.open(segment, OpenMode.WRITE)) {
+            long blockCount = handle.getSize() / Blocks.SIZE;
+            long first = blockCount == 0 ? 0 : kernel.getRandom().nextLong(blockCount);
+            for (long block = first; block < Math.min(blockCount, first + maxBlockCount); block++) {
+              revertBlock(segment, handle, block * Blocks.SIZE, minStaleOffset);
+            }
+          }
+        });
+  }
+
+  private void revertBlock(Path segment, FileHandle handle, long offset, long minStaleOffset)
+      throws IOException {
+    ByteBuffer zeros = ByteBuffer.allocate(Blocks.SIZE);
+    ByteBuffer block = ByteBuffer.allocate(Blocks.SIZE);
+    handle.readFully(block, offset);
+    if (block.flip().equals(zeros)) {
+      return;
+    }
+    boolean isStale =
+        offset >= minStaleOffset && StaleBlocks.replaceRecords(Unpooled.wrappedBuffer(block));
+    handle.writeFully(isStale ? block : zeros, offset);
+    handle.sync();
+    mayHoldDamage = true;
+    onDamaged.run();
+    kernel
+        .getTrace()
+        .recordEvent(
+            "fault",
+            "left "
+                + (isStale ? "other records" : "zeros")
+                + " in "
+                + segment
+                + " at offset "
+                + offset);
   }
 
   /** Delays each I/O task by up to {@code maxDelayNanos} until the result is run. */

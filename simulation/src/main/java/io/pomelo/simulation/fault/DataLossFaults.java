@@ -1,5 +1,7 @@
 package io.pomelo.simulation.fault;
 
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.raft.Replica;
 import io.pomelo.simulation.cluster.Disk;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.SimulatedCluster;
@@ -10,6 +12,7 @@ import io.pomelo.storage.file.MemoryFileSystem;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,10 @@ final class DataLossFaults {
   private final SimulatedCluster cluster;
   private final Targets targets;
   private final Map<Machine, Backup> backups = new LinkedHashMap<>();
+
+  /** By group id, a log position from which all references have their records' checksums. */
+  private final Map<Integer, Long> verifiedPositions = new HashMap<>();
+
   private @Nullable Machine damagedMachine;
   private boolean isRollbackPending;
   private long nextBackupNanos;
@@ -46,6 +53,7 @@ final class DataLossFaults {
   /** Takes backups, and lets another machine lose data. The first call precedes all faults. */
   void onClusterHealthy() {
     isRollbackPending = false;
+    updateVerifiedPositions();
     if (!cluster.mayHoldDamage()) {
       damagedMachine = null;
     }
@@ -64,6 +72,23 @@ final class DataLossFaults {
               new Backup(machine.getDisk().createImage(), machine.getDisk().getFileSystem()));
         }
       }
+    }
+  }
+
+  private void updateVerifiedPositions() {
+    for (Machine machine : cluster.listMachinesInService()) {
+      machine
+          .findReplicas()
+          .ifPresent(
+              replicas -> {
+                Replica<?> replica = replicas.getBrokerReplica();
+                int groupId = machine.getConfig().groupId();
+                if (replica.getFormatVersion() >= FormatVersion.V4) {
+                  verifiedPositions.putIfAbsent(groupId, replica.getStatus().appliedPosition());
+                } else {
+                  verifiedPositions.remove(groupId);
+                }
+              });
     }
   }
 
@@ -101,6 +126,30 @@ final class DataLossFaults {
     return damageStoppedMachine(
         durationNanos,
         machine -> listFiles(machine, "/schedule/").forEach(machine.getDisk()::flipBit));
+  }
+
+  Runnable loseWrites(long durationNanos) {
+    if (random.nextBoolean()) {
+      loseLogWrites(chooseMachine());
+      return () -> {};
+    }
+    return damageStoppedMachine(durationNanos, this::loseLogWrites);
+  }
+
+  private void loseLogWrites(Machine machine) {
+    long verifiedPosition =
+        verifiedPositions.getOrDefault(machine.getConfig().groupId(), Long.MAX_VALUE);
+    double segmentShare = random.nextDouble();
+    for (Path segment : listFiles(machine, "/broker/log/")) {
+      String name = String.valueOf(segment.getFileName());
+      if (name.matches("[0-9]+\\.log") && random.nextBoolean(segmentShare)) {
+        long basePosition = Long.parseLong(name.substring(0, name.indexOf('.')));
+        machine
+            .getDisk()
+            .loseWrite(
+                segment, (int) random.nextLogUniform(1, 64), verifiedPosition - basePosition);
+      }
+    }
   }
 
   /** Flips a bit on every replica of a healthy group, each in a different kind of file. */

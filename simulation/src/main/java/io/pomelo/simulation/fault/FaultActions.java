@@ -115,6 +115,7 @@ final class FaultActions {
                   EnumSet.of(Operation.WRITE, Operation.RENAME, Operation.DELETE),
                   random.nextInt(50));
       case BIT_FLIP -> dataLossFaults.flipBits(durationNanos);
+      case LOST_WRITE -> dataLossFaults.loseWrites(durationNanos);
       case BIT_FLIPS_ON_ALL_REPLICAS -> {
         dataLossFaults.flipBitsOnAllReplicas();
         yield () -> {};

@@ -26,6 +26,8 @@ public enum FaultType {
   SYNC_ERROR(true),
   WRITE_ERROR(true),
   BIT_FLIP(true),
+  /** Synced blocks of the log return to zeros, or to other records of the same sizes. */
+  LOST_WRITE(true),
   /** Only the last fault of a run, since no further node may lose data. */
   BIT_FLIPS_ON_ALL_REPLICAS(false),
   WIPED_DISK(true),

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * reaches it. For large writes, a new one is only allocated.
  *
  * <p>A recycled segment always loses its content first. A record's checksum does not cover its
- * position, so after a lost write, an old record would pass as the one that replaced it.
+ * position, so after a lost write, an old record would pass as the one that replaced it, unless its
+ * reference has a checksum. See journal/record-references.md.
  *
  * <p>Methods block. The log writer contends for the monitor only when it has overtaken
  * preallocation.
