@@ -135,6 +135,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'pomelo_health_issues{node_id="0", cause="history_expired_early"}', values: 1x30}
+      - {series: 'pomelo_health_issues{node_id="1", cause="history_expired_early"}', values: 0x30}
+    alert_rule_test:
+      - alertname: PomeloHistoryExpiredEarly
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, node_id: "0", cause: "history_expired_early"}
+            exp_annotations:
+              summary: Node 0 deletes acknowledged messages before their retention ends.
+              runbook: docs/runbooks.md#pomelohistoryexpiredearly
+
+  - interval: 1m
+    input_series:
       - {series: 'pomelo_refused_messages_total{node_id="0", reason="disk_full"}', values: 0+10x30}
       - {series: 'pomelo_refused_messages_total{node_id="0", reason="overloaded"}', values: 0 500x29}
       - {series: 'pomelo_refused_messages_total{node_id="0", reason="metadata_stale"}', values: 0+10x30}

@@ -113,6 +113,14 @@ groups:
           summary: The fsync p99 of node {{ $labels.node_id }} is above 50 ms.
           runbook: docs/runbooks.md#pomeloslowfsync
 
+      - alert: PomeloHistoryExpiredEarly
+        expr: pomelo_health_issues{cause="history_expired_early"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node_id }} deletes acknowledged messages before their retention ends.
+          runbook: docs/runbooks.md#pomelohistoryexpiredearly
+
       - alert: PomeloDiskFilling
         expr: pomelo_disk_used_bytes / pomelo_disk_capacity_bytes > 0.85
         for: 5m

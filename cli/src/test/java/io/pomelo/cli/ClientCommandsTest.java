@@ -46,10 +46,12 @@ class ClientCommandsTest extends ClusterTestBase {
     runJson("topic", "alter", topic, "--transaction-order", "commit");
     runJson("topic", "alter", topic, "--retention-size", "1GiB", "--backlog-quota", "2mib");
     runJson("topic", "alter", topic, "--backlog-policy", "drop", "--transaction-timeout", "1m");
+    runJson("topic", "alter", topic, "--min-retention", "1h");
     runJson("topic", "alter", topic, "--retention-size", "0");
 
     JsonNode description = runJson("topic", "describe", topic);
     assertThat(description.get("retention_ms").asLong()).isEqualTo(5_400_000);
+    assertThat(description.get("min_retention_ms").asLong()).isEqualTo(3_600_000);
     assertThat(description.get("transaction_order").asString()).isEqualTo("commit");
     assertThat(description.get("retention_bytes").asLong()).isZero();
     assertThat(description.get("backlog_quota_bytes").asLong()).isEqualTo(2 << 20);

@@ -15,8 +15,28 @@ public record TopicSettings(
     @Nullable Long retentionBytes,
     @Nullable Long backlogQuotaBytes,
     @Nullable BacklogPolicy backlogPolicy,
-    @Nullable Duration transactionTimeout) {
-  public static final TopicSettings NONE = new TopicSettings(null, null, null, null, null, null);
+    @Nullable Duration transactionTimeout,
+    @Nullable Duration minRetention) {
+  public static final TopicSettings NONE =
+      new TopicSettings(null, null, null, null, null, null, null);
+
+  /** Creates settings that leave {@code minRetention} unchanged. */
+  public TopicSettings(
+      @Nullable Duration retention,
+      @Nullable TransactionOrder transactionOrder,
+      @Nullable Long retentionBytes,
+      @Nullable Long backlogQuotaBytes,
+      @Nullable BacklogPolicy backlogPolicy,
+      @Nullable Duration transactionTimeout) {
+    this(
+        retention,
+        transactionOrder,
+        retentionBytes,
+        backlogQuotaBytes,
+        backlogPolicy,
+        transactionTimeout,
+        null);
+  }
 
   public TopicSettings withRetention(@Nullable Duration retention) {
     return new TopicSettings(
@@ -25,7 +45,23 @@ public record TopicSettings(
         retentionBytes,
         backlogQuotaBytes,
         backlogPolicy,
-        transactionTimeout);
+        transactionTimeout,
+        minRetention);
+  }
+
+  /**
+   * Keeps every message for at least this time, whatever disk space or size limits demand. Sends
+   * are refused instead. It must not exceed the retention, and zero removes it.
+   */
+  public TopicSettings withMinRetention(Duration minRetention) {
+    return new TopicSettings(
+        retention,
+        transactionOrder,
+        retentionBytes,
+        backlogQuotaBytes,
+        backlogPolicy,
+        transactionTimeout,
+        minRetention);
   }
 
   public TopicSettings withTransactionOrder(TransactionOrder transactionOrder) {
@@ -35,7 +71,8 @@ public record TopicSettings(
         retentionBytes,
         backlogQuotaBytes,
         backlogPolicy,
-        transactionTimeout);
+        transactionTimeout,
+        minRetention);
   }
 
   /**
@@ -49,7 +86,8 @@ public record TopicSettings(
         retentionBytes,
         backlogQuotaBytes,
         backlogPolicy,
-        transactionTimeout);
+        transactionTimeout,
+        minRetention);
   }
 
   /** Limits the unacknowledged bytes. 0 derives the limit from the broker's disk budget. */
@@ -60,7 +98,8 @@ public record TopicSettings(
         retentionBytes,
         backlogQuotaBytes,
         backlogPolicy,
-        transactionTimeout);
+        transactionTimeout,
+        minRetention);
   }
 
   public TopicSettings withBacklogPolicy(BacklogPolicy backlogPolicy) {
@@ -70,7 +109,8 @@ public record TopicSettings(
         retentionBytes,
         backlogQuotaBytes,
         backlogPolicy,
-        transactionTimeout);
+        transactionTimeout,
+        minRetention);
   }
 
   /**
@@ -84,6 +124,7 @@ public record TopicSettings(
         retentionBytes,
         backlogQuotaBytes,
         backlogPolicy,
-        transactionTimeout);
+        transactionTimeout,
+        minRetention);
   }
 }

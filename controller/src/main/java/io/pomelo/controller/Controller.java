@@ -222,7 +222,22 @@ public final class Controller implements StateMachine, RequestHandler {
     }
   }
 
+  /** A replica below format version 4 would drop the setting, and expire what it protects. */
+  private void checkMinRetentionSupport() {
+    if (log.getFormatVersion() < FormatVersion.V4) {
+      throw new PomeloException(
+          ErrorCode.UNSUPPORTED_REQUEST,
+          "min-retention needs format version 4 in the controller; finish the upgrade first");
+    }
+    Objects.requireNonNull(driver).checkFormatVersion(FormatVersion.V4, "min-retention");
+  }
+
   private void submitChange(Request request, MetadataChangeRequest change) {
+    if ((change instanceof CreateTopicRequest create && create.config().minRetentionMs() > 0)
+        || (change instanceof AlterTopicRequest alter
+            && Objects.requireNonNullElse(alter.minRetentionMs(), 0L) > 0)) {
+      checkMinRetentionSupport();
+    }
     Runnable proposal = () -> proposer.proposeRequest(request, request.type().getCode(), change);
     if (change instanceof RaiseQueueCountRequest raise) {
       Objects.requireNonNull(driver)

@@ -15,6 +15,8 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.RecordingConnection.Frame;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.growth.GroupReport;
+import io.pomelo.protocol.growth.SynchronizeGroupRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.ClusterMetadata;
@@ -95,6 +97,55 @@ class ControllerTest {
 
     assertThatThrownBy(() -> createTopic("orders", 3))
         .hasMessageContaining("group 0 is 400001 queues");
+  }
+
+  @Test
+  void minRetentionIsRefusedUntilEveryGroupHasFormatVersion4() {
+    reportFormatVersion(0, FormatVersion.V4);
+    reportFormatVersion(1, FormatVersion.V4);
+    reportFormatVersion(2, FormatVersion.V3);
+
+    assertThatThrownBy(this::createGuaranteedTopic)
+        .hasMessageContaining("min-retention needs format version 4, which group 2");
+    assertThat(controller.getMetadata().findTopic("audit")).isNull();
+  }
+
+  @Test
+  void minRetentionSurvivesOtherChangesAndARestart() {
+    IntStream.range(0, 3).forEach(groupId -> reportFormatVersion(groupId, FormatVersion.V4));
+    createGuaranteedTopic();
+
+    alterRetention(7000);
+    assertThatThrownBy(() -> alterRetention(4000))
+        .hasMessageContaining(
+            "min-retention is 5000 ms, but must not exceed the retention of 4000");
+    restartFromCheckpoint();
+
+    assertThat(controller.getMetadata().getTopic("audit").config())
+        .extracting(TopicConfig::retentionMs, TopicConfig::minRetentionMs)
+        .containsExactly(7000L, 5000L);
+  }
+
+  private void createGuaranteedTopic() {
+    changeTopic(
+        FrameType.CREATE_TOPIC,
+        new CreateTopicRequest(
+            newOperationId(), "audit", 3, TopicConfig.DEFAULT.withMinRetentionMs(5000)));
+  }
+
+  private void alterRetention(long retentionMs) {
+    changeTopic(
+        FrameType.ALTER_TOPIC,
+        new AlterTopicRequest(
+            newOperationId(), "audit", retentionMs, null, null, null, null, null));
+  }
+
+  private void reportFormatVersion(int groupId, int formatVersion) {
+    sendRequest(
+        FrameType.SYNCHRONIZE_GROUP,
+        new SynchronizeGroupRequest(
+            new WatchMetadataRequest(CLUSTER_ID, 1, 1000),
+            new GroupReport(groupId, 1, List.of(), List.of(), 1L << 30, formatVersion)));
   }
 
   @Test

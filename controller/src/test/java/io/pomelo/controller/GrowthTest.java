@@ -338,7 +338,8 @@ class GrowthTest {
         FrameType.SYNCHRONIZE_GROUP,
         new SynchronizeGroupRequest(
             new WatchMetadataRequest(CLUSTER_ID, appliedVersion, 0),
-            new GroupReport(groupId, appliedVersion, List.of(), List.of(), budgetBytes)),
+            new GroupReport(
+                groupId, appliedVersion, List.of(), List.of(), budgetBytes, FormatVersion.CURRENT)),
         MetadataUpdate::decode);
   }
 

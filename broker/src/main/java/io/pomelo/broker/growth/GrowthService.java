@@ -69,7 +69,8 @@ public final class GrowthService implements BrokerComponent {
         consumers.getHandover().getInheritedVersion(),
         finishedQueueIds,
         waits,
-        context.memory().getBudgetBytes());
+        context.memory().getBudgetBytes(),
+        context.log().getFormatVersion());
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.TransactionOrder;
 import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
 import io.pomelo.raft.message.SnapshotMessage;
 import io.pomelo.raft.simulation.SimulatedGroup;
@@ -24,6 +25,9 @@ import org.junit.jupiter.api.Test;
 
 class CompactionScenarioTest {
   private static final Duration MONTH = Duration.ofDays(30);
+
+  /** With a longer retention, compaction would preserve the history of a small topic. */
+  private static final TopicConfig NO_HISTORY = new TopicConfig(100, TransactionOrder.PREPARE);
 
   private final BrokerGroup brokers = new BrokerGroup();
   private final SimulatedGroup<Broker> group = brokers.group;
@@ -106,12 +110,16 @@ class CompactionScenarioTest {
 
   @Test
   void shortTimersCauseNoCompaction() {
-    stock.acknowledgeUpTo(0);
+    TopicMetadata timeouts = brokers.createTopic("timeouts", NO_HISTORY);
+    TestSubscription subscription = new TestSubscription(brokers, timeouts, "stock");
+    subscription.acknowledgeUpTo(0);
     for (int round = 0; round < 100; round++) {
-      sendTimer("timer", Duration.ofSeconds(7)); // About half a budget of traffic.
+      // The delay is about half a budget of traffic.
+      producer.send(
+          TestMessage.of(timeouts, "t", "timer").withDeliverAtMs(brokers.getWallTimeMs() + 7000));
 
-      stock.acknowledgeUpTo(
-          brokers.getBroker().getQueues().getIndexStore().getEndOffset(orders.topicId()));
+      subscription.acknowledgeUpTo(
+          brokers.getBroker().getQueues().getIndexStore().getEndOffset(timeouts.topicId()));
       brokers.sendTraffic(0.02);
       assertThat(BrokerGroup.listCompactedFiles(group.awaitLeader())).isEmpty();
     }
@@ -122,7 +130,7 @@ class CompactionScenarioTest {
   void backlogThatIsBeingConsumedIsNotCopied() {
     List<TopicMetadata> topics =
         IntStream.range(0, 7)
-            .mapToObj(index -> brokers.createTopic("backlog-" + index, TopicConfig.DEFAULT))
+            .mapToObj(index -> brokers.createTopic("backlog-" + index, NO_HISTORY))
             .toList();
     List<TestSubscription> subscriptions =
         topics.stream().map(topic -> new TestSubscription(brokers, topic, topic.name())).toList();

@@ -40,6 +40,13 @@ public final class TopicCommand {
     private @Nullable Duration retention;
 
     @Option(
+        names = "--min-retention",
+        paramLabel = "DURATION",
+        description =
+            "How long messages are kept even if space is short; sends are refused instead (new topics: 0, none).")
+    private @Nullable Duration minRetention;
+
+    @Option(
         names = "--transaction-order",
         paramLabel = "prepare|commit",
         description = "When a transaction takes its position in its key (new topics: prepare).")
@@ -82,7 +89,8 @@ public final class TopicCommand {
           retentionBytes,
           backlogQuotaBytes,
           backlogPolicy,
-          transactionTimeout);
+          transactionTimeout,
+          minRetention);
     }
   }
 
@@ -90,6 +98,7 @@ public final class TopicCommand {
       String name,
       int queueCount,
       long retentionMs,
+      long minRetentionMs,
       String transactionOrder,
       long retentionBytes,
       long backlogQuotaBytes,
@@ -100,6 +109,7 @@ public final class TopicCommand {
           topic.name(),
           topic.getQueueCount(),
           topic.config().retentionMs(),
+          topic.config().minRetentionMs(),
           topic.config().transactionOrder().name().toLowerCase(Locale.ROOT),
           topic.config().retentionBytes(),
           topic.config().backlogQuotaBytes(),

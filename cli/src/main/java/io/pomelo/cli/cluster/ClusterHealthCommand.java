@@ -34,7 +34,7 @@ final class ClusterHealthCommand implements Callable<Integer> {
     ClusterHealth health = awaitHealth(cluster.listAddresses());
     if (output.isJson()) {
       output.printObject(health);
-    } else if (health.healthy()) {
+    } else if (health.causes().isEmpty()) {
       output.getOut().println("All " + health.nodeCount() + " nodes are healthy.");
       output.getOut().flush();
     } else {

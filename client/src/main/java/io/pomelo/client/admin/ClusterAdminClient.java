@@ -22,6 +22,8 @@ import io.pomelo.client.inspection.SuccessorWaits;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.transaction.TransactionDecider;
 import io.pomelo.client.transaction.TransactionListing;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
@@ -34,6 +36,7 @@ import io.pomelo.protocol.node.NodeStatusRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -71,9 +74,8 @@ public final class ClusterAdminClient implements AdminClient {
                     operationId,
                     name,
                     queueCount,
-                    toAlterRequest(operationId, name, settings)
-                        .overrideSettings(TopicConfig.DEFAULT)))
-        .thenApply(metadata -> metadata.getTopic(name));
+                    toNewConfig(toAlterRequest(operationId, name, settings))))
+        .thenApply(metadata -> checkMinRetention(metadata.getTopic(name), settings));
   }
 
   @Override
@@ -86,7 +88,7 @@ public final class ClusterAdminClient implements AdminClient {
     return controller
         .changeMetadata(
             FrameType.ALTER_TOPIC, operationId -> toAlterRequest(operationId, name, settings))
-        .thenApply(metadata -> metadata.getTopic(name));
+        .thenApply(metadata -> checkMinRetention(metadata.getTopic(name), settings));
   }
 
   /** Throws what {@link #alterTopic} would for an invalid value. */
@@ -245,14 +247,38 @@ public final class ClusterAdminClient implements AdminClient {
   private static AlterTopicRequest toAlterRequest(
       UUID operationId, String name, TopicSettings settings) {
     return new AlterTopicRequest(
-        operationId,
-        name,
-        toMillis(settings.retention()),
-        settings.transactionOrder(),
-        settings.retentionBytes(),
-        settings.backlogQuotaBytes(),
-        settings.backlogPolicy(),
-        toMillis(settings.transactionTimeout()));
+            operationId,
+            name,
+            toMillis(settings.retention()),
+            settings.transactionOrder(),
+            settings.retentionBytes(),
+            settings.backlogQuotaBytes(),
+            settings.backlogPolicy(),
+            toMillis(settings.transactionTimeout()))
+        .withMinRetentionMs(toMillis(settings.minRetention()));
+  }
+
+  /** The default retention rises to the {@code min-retention}. */
+  private static TopicConfig toNewConfig(AlterTopicRequest settings) {
+    long retentionMs =
+        Math.max(
+            TopicConfig.DEFAULT.retentionMs(),
+            Objects.requireNonNullElse(settings.minRetentionMs(), 0L));
+    return settings.overrideSettings(
+        new TopicConfig(retentionMs, TopicConfig.DEFAULT.transactionOrder()));
+  }
+
+  /** A controller of release 0.3.0 applies a request without its {@code min-retention}. */
+  private static TopicMetadata checkMinRetention(TopicMetadata topic, TopicSettings settings) {
+    if (Objects.requireNonNullElse(toMillis(settings.minRetention()), 0L) > 0
+        && topic.config().minRetentionMs() == 0) {
+      throw new PomeloException(
+          ErrorCode.UNSUPPORTED_REQUEST,
+          "topic '"
+              + topic.name()
+              + "' has the other settings, but no min-retention; finish the upgrade of the nodes, and set it with 'pomelo topic alter'");
+    }
+    return topic;
   }
 
   private static @Nullable Long toMillis(@Nullable Duration duration) {

@@ -36,6 +36,12 @@ final class GroupReports {
             clock.getMonotonicNanos()));
   }
 
+  /** Returns 0 for a group without a report. */
+  int getFormatVersion(int groupId) {
+    Entry entry = entriesByGroupId.get(groupId);
+    return entry == null ? 0 : entry.report().formatVersion();
+  }
+
   boolean hasApplied(int groupId, long version) {
     return matchesEntry(groupId, entry -> entry.appliedVersion() >= version);
   }

@@ -7,6 +7,7 @@ import io.pomelo.controller.metadata.MetadataCatalog.UnpublishedMove;
 import io.pomelo.controller.metadata.MetadataRecovery;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.GrowthStatus;
@@ -115,6 +116,18 @@ public final class GrowthDriver {
       reports.addReport(report, appliedVersion);
     }
     recovery.recordVersion(report.groupId(), appliedVersion);
+  }
+
+  /** Throws unless every group has reported at least {@code formatVersion} in this term. */
+  public void checkFormatVersion(int formatVersion, String feature) {
+    for (GroupMetadata group : catalog.getMetadata().getGroups()) {
+      if (reports.getFormatVersion(group.groupId()) < formatVersion) {
+        throw new PomeloException(
+            ErrorCode.METADATA_STALE,
+            "%s needs format version %d, which group %d has not reported; start its nodes, or finish their upgrade"
+                .formatted(feature, formatVersion, group.groupId()));
+      }
+    }
   }
 
   public void onChangeRefused() {

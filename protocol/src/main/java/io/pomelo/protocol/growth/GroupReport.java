@@ -2,6 +2,7 @@ package io.pomelo.protocol.growth;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.memory.MemoryUse;
 import java.util.List;
@@ -16,13 +17,15 @@ import java.util.List;
  * @param memoryBudgetBytes the smallest in the group, or {@link MemoryUse#UNKNOWN_BUDGET}; a group
  *     that knows it also supports every {@linkplain io.pomelo.protocol.metadata.QueueIds
  *     generation}
+ * @param formatVersion that of the group's log; 1 from a release before 0.4.0
  */
 public record GroupReport(
     int groupId,
     long inheritedVersion,
     List<Integer> finishedQueueIds,
     List<GrowthWait> waits,
-    long memoryBudgetBytes)
+    long memoryBudgetBytes,
+    int formatVersion)
     implements Encodable {
   public static final int MAX_FINISHED_RANGES = 4096;
   public static final int MAX_WAITS = 32;
@@ -33,7 +36,8 @@ public record GroupReport(
         source.readLong(),
         Wire.readList(source, MAX_FINISHED_RANGES, Wire::readVarInt),
         Wire.readList(source, MAX_WAITS, GrowthWait::decode),
-        source.isReadable() ? source.readLong() : MemoryUse.UNKNOWN_BUDGET);
+        source.isReadable() ? source.readLong() : MemoryUse.UNKNOWN_BUDGET,
+        FormatVersion.readOptional(source));
   }
 
   @Override
@@ -41,6 +45,6 @@ public record GroupReport(
     Wire.writeVarInt(target, groupId);
     Wire.writeList(target.writeLong(inheritedVersion), finishedQueueIds, Wire::writeVarInt);
     Wire.writeList(target, waits);
-    target.writeLong(memoryBudgetBytes);
+    target.writeLong(memoryBudgetBytes).writeByte(formatVersion);
   }
 }

@@ -26,11 +26,13 @@ public record AlterTopicRequest(
     @Nullable BacklogPolicy backlogPolicy,
     @Nullable Long transactionTimeoutMs,
     Map<String, String> attributes,
-    boolean keepsAttributes)
+    boolean keepsAttributes,
+    @Nullable Long minRetentionMs)
     implements MetadataChangeRequest {
   public AlterTopicRequest {
     TopicNames.checkName(name);
-    TopicConfig.checkValues(retentionMs, retentionBytes, backlogQuotaBytes, transactionTimeoutMs);
+    TopicConfig.checkValues(
+        retentionMs, retentionBytes, backlogQuotaBytes, transactionTimeoutMs, minRetentionMs);
   }
 
   public AlterTopicRequest(
@@ -52,19 +54,35 @@ public record AlterTopicRequest(
         backlogPolicy,
         transactionTimeoutMs,
         Map.of(),
-        false);
+        false,
+        null);
+  }
+
+  public AlterTopicRequest withMinRetentionMs(@Nullable Long ageMs) {
+    return new AlterTopicRequest(
+        operationId,
+        name,
+        retentionMs,
+        transactionOrder,
+        retentionBytes,
+        backlogQuotaBytes,
+        backlogPolicy,
+        transactionTimeoutMs,
+        attributes,
+        keepsAttributes,
+        ageMs);
   }
 
   public static AlterTopicRequest ofAttributes(
       UUID operationId, String name, Map<String, String> attributes) {
     return new AlterTopicRequest(
-        operationId, name, null, null, null, null, null, null, Map.copyOf(attributes), false);
+        operationId, name, null, null, null, null, null, null, Map.copyOf(attributes), false, null);
   }
 
   public static AlterTopicRequest ofMissingAttributes(
       UUID operationId, String name, Map<String, String> attributes) {
     return new AlterTopicRequest(
-        operationId, name, null, null, null, null, null, null, Map.copyOf(attributes), true);
+        operationId, name, null, null, null, null, null, null, Map.copyOf(attributes), true, null);
   }
 
   public static AlterTopicRequest decode(ByteBuf source) {
@@ -78,7 +96,8 @@ public record AlterTopicRequest(
         readOptional(source, BacklogPolicy::decode),
         readOptional(source, Wire::readVarLong),
         source.isReadable() ? TopicAttributes.readValues(source) : Map.of(),
-        source.isReadable() && source.readBoolean());
+        source.isReadable() && source.readBoolean(),
+        source.isReadable() ? Wire.readVarLong(source) : null);
   }
 
   @Override
@@ -91,11 +110,14 @@ public record AlterTopicRequest(
     writeOptional(target, backlogQuotaBytes, Wire::writeVarLong);
     writeOptional(target, backlogPolicy, (buffer, policy) -> policy.encode(buffer));
     writeOptional(target, transactionTimeoutMs, Wire::writeVarLong);
-    if (!attributes.isEmpty() || keepsAttributes) {
+    if (!attributes.isEmpty() || keepsAttributes || minRetentionMs != null) {
       TopicAttributes.writeValues(target, attributes);
     }
-    if (keepsAttributes) {
-      target.writeBoolean(true);
+    if (keepsAttributes || minRetentionMs != null) {
+      target.writeBoolean(keepsAttributes);
+    }
+    if (minRetentionMs != null) {
+      Wire.writeVarLong(target, minRetentionMs);
     }
   }
 
@@ -107,7 +129,8 @@ public record AlterTopicRequest(
         Objects.requireNonNullElse(retentionBytes, config.retentionBytes()),
         Objects.requireNonNullElse(backlogQuotaBytes, config.backlogQuotaBytes()),
         Objects.requireNonNullElse(backlogPolicy, config.backlogPolicy()),
-        Objects.requireNonNullElse(transactionTimeoutMs, config.transactionTimeoutMs()));
+        Objects.requireNonNullElse(transactionTimeoutMs, config.transactionTimeoutMs()),
+        Objects.requireNonNullElse(minRetentionMs, config.minRetentionMs()));
   }
 
   private static <T> @Nullable T readOptional(ByteBuf source, Function<ByteBuf, T> decoder) {

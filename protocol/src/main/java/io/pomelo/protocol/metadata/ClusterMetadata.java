@@ -237,6 +237,7 @@ public final class ClusterMetadata implements Encodable {
         topology.version() > baseVersion
                 || unconfirmedSeal != null
                 || attributes.version() > baseVersion
+                || MetadataUpdate.hasMinRetention(changedTopics)
             ? topology
             : null,
         recipient.isNode() && credentials.version() > baseVersion ? credentials : null,
@@ -434,7 +435,7 @@ public final class ClusterMetadata implements Encodable {
             version,
             version + 1,
             version,
-            seal == null ? null : topology,
+            seal != null || MetadataUpdate.hasMinRetention(changed) ? topology : null,
             null,
             deleted,
             changed,

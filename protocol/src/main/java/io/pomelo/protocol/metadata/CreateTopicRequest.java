@@ -30,7 +30,8 @@ public record CreateTopicRequest(UUID operationId, String name, int queueCount, 
         Wire.readUuid(source),
         Wire.readString(source),
         source.readInt(),
-        TopicConfig.decode(source));
+        TopicConfig.decode(source)
+            .withMinRetentionMs(source.isReadable() ? Wire.readVarLong(source) : 0));
   }
 
   @Override
@@ -39,5 +40,8 @@ public record CreateTopicRequest(UUID operationId, String name, int queueCount, 
     Wire.writeString(target, name);
     target.writeInt(queueCount);
     config.encode(target);
+    if (config.minRetentionMs() > 0) {
+      Wire.writeVarLong(target, config.minRetentionMs());
+    }
   }
 }

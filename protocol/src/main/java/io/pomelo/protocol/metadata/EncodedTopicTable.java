@@ -3,6 +3,7 @@ package io.pomelo.protocol.metadata;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.Wire;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -123,6 +124,7 @@ final class EncodedTopicTable implements TopicTable {
         TopicMetadata topic = addedTopics.get(addedIndex++);
         newHashes[index] = topic.name().hashCode();
         topic.encode(target);
+        Wire.writeVarLong(target, topic.config().minRetentionMs());
       }
       newOffsets[index + 1] = target.writerIndex();
     }
@@ -146,6 +148,7 @@ final class EncodedTopicTable implements TopicTable {
   }
 
   private TopicMetadata decodeTopic(int index) {
-    return TopicMetadata.decode(Unpooled.wrappedBuffer(bytes).readerIndex(offsets[index]));
+    ByteBuf source = Unpooled.wrappedBuffer(bytes).readerIndex(offsets[index]);
+    return TopicMetadata.decode(source).withMinRetentionMs(Wire.readVarLong(source));
   }
 }

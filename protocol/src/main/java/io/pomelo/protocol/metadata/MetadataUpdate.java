@@ -41,9 +41,14 @@ public record MetadataUpdate(
 
   private static final int HAS_ATTRIBUTES = 4;
 
+  /** The update ends with the {@code min-retention} of each topic, which release 0.3.0 ignores. */
+  private static final int HAS_MIN_RETENTIONS = 8;
+
   public MetadataUpdate {
-    if ((unconfirmedSeal != null || attributes != null) && topology == null) {
-      throw new IllegalArgumentException("an update with a seal or attributes needs a topology");
+    if (topology == null
+        && (unconfirmedSeal != null || attributes != null || hasMinRetention(topics))) {
+      throw new IllegalArgumentException(
+          "an update with a seal, attributes or a min-retention needs a topology");
     }
   }
 
@@ -53,18 +58,35 @@ public record MetadataUpdate(
     long version = Wire.readVarLong(source);
     long historyStartVersion = Wire.readVarLong(source);
     int flags = source.readByte();
+    Topology topology = flags != 0 ? Topology.decode(source) : null;
+    CredentialTable credentials = source.readBoolean() ? CredentialTable.decode(source) : null;
+    List<TopicTombstone> tombstones = Wire.readList(source, TopicTombstone::decode);
+    List<TopicMetadata> topics = Wire.readList(source, TopicMetadata::decode);
+    List<LayoutChange> layoutChanges = Wire.readList(source, LayoutChange::decode);
+    UnconfirmedSeal seal =
+        (flags & HAS_UNCONFIRMED_SEAL) != 0 ? UnconfirmedSeal.decode(source) : null;
+    TopicAttributes attributes =
+        (flags & HAS_ATTRIBUTES) != 0 ? TopicAttributes.decode(source) : null;
+    if ((flags & HAS_MIN_RETENTIONS) != 0) {
+      topics =
+          topics.stream().map(topic -> topic.withMinRetentionMs(Wire.readVarLong(source))).toList();
+    }
     return new MetadataUpdate(
         clusterId,
         baseVersion,
         version,
         historyStartVersion,
-        flags != 0 ? Topology.decode(source) : null,
-        source.readBoolean() ? CredentialTable.decode(source) : null,
-        Wire.readList(source, TopicTombstone::decode),
-        Wire.readList(source, TopicMetadata::decode),
-        Wire.readList(source, LayoutChange::decode),
-        (flags & HAS_UNCONFIRMED_SEAL) != 0 ? UnconfirmedSeal.decode(source) : null,
-        (flags & HAS_ATTRIBUTES) != 0 ? TopicAttributes.decode(source) : null);
+        topology,
+        credentials,
+        tombstones,
+        topics,
+        layoutChanges,
+        seal,
+        attributes);
+  }
+
+  static boolean hasMinRetention(List<TopicMetadata> topics) {
+    return topics.stream().anyMatch(topic -> topic.config().minRetentionMs() > 0);
   }
 
   @Override
@@ -76,7 +98,8 @@ public record MetadataUpdate(
     target.writeByte(
         (topology == null ? 0 : HAS_TOPOLOGY)
             | (unconfirmedSeal == null ? 0 : HAS_UNCONFIRMED_SEAL)
-            | (attributes == null ? 0 : HAS_ATTRIBUTES));
+            | (attributes == null ? 0 : HAS_ATTRIBUTES)
+            | (hasMinRetention(topics) ? HAS_MIN_RETENTIONS : 0));
     if (topology != null) {
       topology.encode(target);
     }
@@ -92,6 +115,9 @@ public record MetadataUpdate(
     }
     if (attributes != null) {
       attributes.encode(target);
+    }
+    if (hasMinRetention(topics)) {
+      topics.forEach(topic -> Wire.writeVarLong(target, topic.config().minRetentionMs()));
     }
   }
 

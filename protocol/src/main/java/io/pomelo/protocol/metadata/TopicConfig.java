@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param backlogQuotaBytes the limit on unacknowledged bytes; 0 to derive it from the disk budget
  * @param transactionTimeoutMs the age at which the broker rolls an open transaction back; 0 for
  *     never
+ * @param minRetentionMs the age below which no message expires, whatever space or size limits
+ *     demand; 0 for none. {@link #encode} omits it, because release 0.3.0 cannot skip a field here
  */
 public record TopicConfig(
     long retentionMs,
@@ -22,7 +24,8 @@ public record TopicConfig(
     long retentionBytes,
     long backlogQuotaBytes,
     BacklogPolicy backlogPolicy,
-    long transactionTimeoutMs)
+    long transactionTimeoutMs,
+    long minRetentionMs)
     implements Encodable {
   /**
    * Dropping and automatic rollback keep a topic writable and its keys unblocked through an outage,
@@ -33,7 +36,26 @@ public record TopicConfig(
       new TopicConfig(Duration.ofDays(3).toMillis(), TransactionOrder.PREPARE);
 
   public TopicConfig {
-    checkValues(retentionMs, retentionBytes, backlogQuotaBytes, transactionTimeoutMs);
+    checkValues(
+        retentionMs, retentionBytes, backlogQuotaBytes, transactionTimeoutMs, minRetentionMs);
+  }
+
+  /** Creates settings without a {@code min-retention}. */
+  public TopicConfig(
+      long retentionMs,
+      TransactionOrder transactionOrder,
+      long retentionBytes,
+      long backlogQuotaBytes,
+      BacklogPolicy backlogPolicy,
+      long transactionTimeoutMs) {
+    this(
+        retentionMs,
+        transactionOrder,
+        retentionBytes,
+        backlogQuotaBytes,
+        backlogPolicy,
+        transactionTimeoutMs,
+        0);
   }
 
   /** Creates settings under which nothing is deleted before it is acknowledged or decided. */
@@ -68,17 +90,41 @@ public record TopicConfig(
         byteCount,
         backlogQuotaBytes,
         backlogPolicy,
-        transactionTimeoutMs);
+        transactionTimeoutMs,
+        minRetentionMs);
   }
 
   public TopicConfig withBacklogQuota(long quotaBytes, BacklogPolicy policy) {
     return new TopicConfig(
-        retentionMs, transactionOrder, retentionBytes, quotaBytes, policy, transactionTimeoutMs);
+        retentionMs,
+        transactionOrder,
+        retentionBytes,
+        quotaBytes,
+        policy,
+        transactionTimeoutMs,
+        minRetentionMs);
   }
 
   public TopicConfig withTransactionTimeoutMs(long timeoutMs) {
     return new TopicConfig(
-        retentionMs, transactionOrder, retentionBytes, backlogQuotaBytes, backlogPolicy, timeoutMs);
+        retentionMs,
+        transactionOrder,
+        retentionBytes,
+        backlogQuotaBytes,
+        backlogPolicy,
+        timeoutMs,
+        minRetentionMs);
+  }
+
+  public TopicConfig withMinRetentionMs(long ageMs) {
+    return new TopicConfig(
+        retentionMs,
+        transactionOrder,
+        retentionBytes,
+        backlogQuotaBytes,
+        backlogPolicy,
+        transactionTimeoutMs,
+        ageMs);
   }
 
   /** Checks the values that are not null. */
@@ -86,7 +132,8 @@ public record TopicConfig(
       @Nullable Long retentionMs,
       @Nullable Long retentionBytes,
       @Nullable Long backlogQuotaBytes,
-      @Nullable Long transactionTimeoutMs) {
+      @Nullable Long transactionTimeoutMs,
+      @Nullable Long minRetentionMs) {
     if (retentionMs != null && retentionMs <= 0) {
       throw new PomeloException(
           ErrorCode.INVALID_ARGUMENT, "retention is " + retentionMs + " ms, but must be positive");
@@ -94,6 +141,16 @@ public record TopicConfig(
     checkNotNegative("retention-size", retentionBytes, "bytes");
     checkNotNegative("backlog-quota", backlogQuotaBytes, "bytes");
     checkNotNegative("transaction-timeout", transactionTimeoutMs, "ms");
+    checkNotNegative("min-retention", minRetentionMs, "ms");
+    if (retentionMs != null && minRetentionMs != null && minRetentionMs > retentionMs) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "min-retention is "
+              + minRetentionMs
+              + " ms, but must not exceed the retention of "
+              + retentionMs
+              + " ms");
+    }
   }
 
   private static void checkNotNegative(String name, @Nullable Long value, String unit) {

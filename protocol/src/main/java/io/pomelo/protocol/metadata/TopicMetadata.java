@@ -84,6 +84,20 @@ public record TopicMetadata(
     Wire.writeList(target, sealedRanges);
   }
 
+  /** Restores the setting that {@link #encode} omits. */
+  TopicMetadata withMinRetentionMs(long ageMs) {
+    return ageMs == config.minRetentionMs()
+        ? this
+        : new TopicMetadata(
+            topicId,
+            name,
+            config.withMinRetentionMs(ageMs),
+            version,
+            layoutVersion,
+            queueRanges,
+            sealedRanges);
+  }
+
   /**
    * Returns the range that owns a 64-bit key hash, without allocating. {@link
    * QueueRange#getQueueId} then gives the queue.

@@ -49,7 +49,9 @@ public enum Metric {
   WAITING_SEND_BYTES(Type.GAUGE, "Size of the batches that wait for admission."),
   CERTIFICATE_VALIDITY_SECONDS(
       Type.GAUGE,
-      "Time until the node's certificate or its issuer expires; infinite on an unsecured node.");
+      "Time until the node's certificate or its issuer expires; infinite on an unsecured node."),
+  EARLY_EXPIRED_BYTES_TOTAL(
+      Type.COUNTER, "Estimated size of the acknowledged messages that expired early for space.");
 
   /** The Prometheus type. */
   public enum Type {

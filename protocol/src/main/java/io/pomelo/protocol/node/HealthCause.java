@@ -19,7 +19,8 @@ public enum HealthCause {
   LOG_DIVERGED,
   SUBSCRIPTIONS_NOT_COPIED,
   DATA_LOST,
-  ZONE_NOT_REDUNDANT;
+  ZONE_NOT_REDUNDANT,
+  HISTORY_EXPIRED_EARLY;
 
   /** Returns false for a cause that only a view of several nodes shows. */
   public boolean isReportedByNode() {
@@ -28,6 +29,11 @@ public enum HealthCause {
           false;
       default -> true;
     };
+  }
+
+  /** Returns whether the cause is listed, but leaves the cluster healthy. */
+  public boolean isWarning() {
+    return this == HISTORY_EXPIRED_EARLY;
   }
 
   @Override

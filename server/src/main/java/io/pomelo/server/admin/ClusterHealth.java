@@ -65,7 +65,11 @@ public record ClusterHealth(
     }
     addZoneCauses(view, causes);
     return new ClusterHealth(
-        causes.isEmpty(), nodes.size(), groupIds.size(), causes, VolumeWarnings.listWarnings(view));
+        causes.stream().allMatch(cause -> cause.cause().isWarning()),
+        nodes.size(),
+        groupIds.size(),
+        causes,
+        VolumeWarnings.listWarnings(view));
   }
 
   /** With fewer than three zones, one of them has a majority in every placement. */

@@ -17,6 +17,7 @@ import io.pomelo.simulation.kernel.SeededRandom;
 import io.pomelo.simulation.workload.SimulatedClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -31,6 +32,12 @@ final class Operator {
   private static final String GROUP = MessageHistory.DURABLE_TOPIC;
   private static final int MAX_DEAD_LETTERS = 1000;
 
+  /** Far exceeds a clock step, so that only a skip of all clocks lets a message reach this age. */
+  private static final Duration MIN_RETENTION = Duration.ofDays(100);
+
+  /** A drawn retention above this is replaced by {@link #MIN_RETENTION}. */
+  private static final Duration LONG_RETENTION = Duration.ofMinutes(30);
+
   private final Kernel kernel;
   private final SeededRandom random;
   private final MessageHistory history;
@@ -40,6 +47,7 @@ final class Operator {
   private final BooleanSupplier isActive;
   private final int queueCount;
   private boolean hasAddedDeadLetter;
+  private boolean mayHaveMinRetention;
   private boolean isFinished;
 
   Operator(
@@ -71,11 +79,15 @@ final class Operator {
   private void startOperation() {
     if (!isActive.getAsBoolean()) {
       history.clearPoison();
-      resolveDeadLetters();
+      if (mayHaveMinRetention) {
+        removeMinRetention();
+      } else {
+        resolveDeadLetters();
+      }
       return;
     }
     switch (random.nextInt(8)) {
-      case 0, 1 -> alterTopic(MessageHistory.DURABLE_TOPIC, drawSafeSettings());
+      case 0, 1 -> alterTopic(MessageHistory.DURABLE_TOPIC, drawDurableSettings());
       case 2 -> alterTopic(MessageHistory.DISPOSABLE_TOPIC, drawLossySettings());
       case 3 ->
           attemptCall(
@@ -86,6 +98,28 @@ final class Operator {
       case 5 -> resolveDeadLetters();
       default -> addDeadLetter();
     }
+  }
+
+  private TopicSettings drawDurableSettings() {
+    TopicSettings settings = drawSafeSettings();
+    if (Objects.requireNonNull(settings.retention()).compareTo(LONG_RETENTION) < 0) {
+      return mayHaveMinRetention ? settings.withMinRetention(Duration.ZERO) : settings;
+    }
+    mayHaveMinRetention = true;
+    return settings.withRetention(MIN_RETENTION).withMinRetention(MIN_RETENTION);
+  }
+
+  /** The end of a run waits for messages to expire. */
+  private void removeMinRetention() {
+    attemptCall(
+        admin.alterTopicAsync(
+            MessageHistory.DURABLE_TOPIC,
+            TopicSettings.NONE.withRetention(LONG_RETENTION).withMinRetention(Duration.ZERO)),
+        _ -> {
+          mayHaveMinRetention = false;
+          scheduleOperation();
+        },
+        _ -> scheduleOperation());
   }
 
   private TopicSettings drawSafeSettings() {

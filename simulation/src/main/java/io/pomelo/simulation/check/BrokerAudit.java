@@ -2,6 +2,7 @@ package io.pomelo.simulation.check;
 
 import io.pomelo.broker.Broker;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.raft.Replica;
 import io.pomelo.raft.ReplicaStatus;
 import io.pomelo.raft.Role;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Follows one broker from its recovery or snapshot on. It reads each index entry once, starting
@@ -26,6 +28,8 @@ final class BrokerAudit {
   /** State is compared at the positions that are multiples of this, which all replicas agree on. */
   private static final long SAMPLE_INTERVAL_BYTES = 8 * Blocks.SIZE;
 
+  private record Expiry(long topicVersion, long position) {}
+
   private final Kernel kernel;
   private final Machine machine;
   private final Replica<Broker> replica;
@@ -33,6 +37,7 @@ final class BrokerAudit {
   private final GroupHistory history;
   private final IndexEntries cachedEntries = new IndexEntries(READ_ENTRY_COUNT);
   private final Map<Integer, Long> nextOffsetsByQueueId = new HashMap<>();
+  private final Map<Integer, Expiry> expiriesByQueueId = new HashMap<>();
   private long sampledPosition = -1;
   private boolean isReading;
 
@@ -71,6 +76,7 @@ final class BrokerAudit {
       sampledPosition = position;
       history.checkDigest(machine, position, StateDigest.digestRunningBroker(broker));
       checkMemory();
+      checkMinRetention();
       readIndexes();
     }
   }
@@ -86,6 +92,35 @@ final class BrokerAudit {
     List<String> discrepancies = broker.getMemory().listDiscrepancies();
     if (!discrepancies.isEmpty()) {
       kernel.failRun("the memory ledger of " + machine + " is wrong: " + discrepancies);
+    }
+  }
+
+  /** No message expires while the run is far younger than its topic's min-retention. */
+  private void checkMinRetention() {
+    QueueTable queues = broker.getQueues();
+    for (int queueId : queues.streamQueueIds().toArray()) {
+      TopicMetadata topic = Objects.requireNonNull(queues.findTopic(queueId));
+      if (topic.config().minRetentionMs() / 2 <= history.getAgeMs()) {
+        continue;
+      }
+      Expiry current = new Expiry(topic.version(), queues.getExpiredPosition(queueId));
+      Expiry previous = expiriesByQueueId.put(queueId, current);
+      if (previous != null
+          && previous.topicVersion() == current.topicVersion()
+          && previous.position() < current.position()
+          && history.hasMessageBetween(queueId, previous.position(), current.position())) {
+        kernel.failRun(
+            "min-retention: "
+                + machine
+                + " expired queue "
+                + queueId
+                + " of "
+                + topic.name()
+                + " from position "
+                + previous.position()
+                + " to "
+                + current.position());
+      }
     }
   }
 

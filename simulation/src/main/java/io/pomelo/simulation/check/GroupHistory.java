@@ -22,6 +22,7 @@ final class GroupHistory {
       long position, int size, int checksum, int tagHash, long keyHash, long visiblePosition) {}
 
   private final Kernel kernel;
+  private final long startWallTimeMs;
   private final Map<Long, Map<String, Long>> digestsByPosition = new HashMap<>();
   private final Map<Slot, IndexEntry> entriesBySlot = new HashMap<>();
   private final Map<Long, Slot> slotsByPosition = new HashMap<>();
@@ -34,6 +35,12 @@ final class GroupHistory {
 
   GroupHistory(Kernel kernel) {
     this.kernel = kernel;
+    startWallTimeMs = kernel.getWallTimeMs();
+  }
+
+  /** Returns an upper bound of the true age of every message. */
+  long getAgeMs() {
+    return kernel.getWallTimeMs() - startWallTimeMs;
   }
 
   void addQueueTable(QueueTable queues) {
@@ -109,6 +116,14 @@ final class GroupHistory {
                 + expectedSlot);
       }
     }
+  }
+
+  /** Returns whether a message of the queue was seen between two visible positions. */
+  boolean hasMessageBetween(int queueId, long startPosition, long endPosition) {
+    return entriesBySlot.entrySet().stream()
+        .filter(entry -> entry.getKey().queueId() == queueId)
+        .mapToLong(entry -> entry.getValue().visiblePosition())
+        .anyMatch(position -> startPosition <= position && position < endPosition);
   }
 
   /** A repair may write zeros only in place of an entry that has expired on some replica. */

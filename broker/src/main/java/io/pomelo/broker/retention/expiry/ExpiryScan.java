@@ -1,8 +1,8 @@
 package io.pomelo.broker.retention.expiry;
 
 import io.pomelo.broker.consumer.ConsumerService;
-import io.pomelo.broker.core.AgeCorrection;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.retention.measurement.HistoryMeter;
 import io.pomelo.broker.retention.policy.QuotaPolicy;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.QueueIds;
@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * One pass of the leader over all queues, which finds how far each may expire. A message expires by
  * its topic's age or size limit, or at any age if the disk needs space and the topic has a
  * subscription. Unless the topic's policy is to drop, expiry stops at the first unacknowledged
- * message. So it does in a successor whose keys may wait for a predecessor's transaction.
+ * message. So it does in a successor whose keys may wait for a predecessor's transaction. No
+ * message expires before its topic's {@code min-retention}.
  *
  * <p>The pass spans many polls. A topic's result stays valid until it is altered or a subscription
  * is created or moved back: progress otherwise only advances, and new messages become visible above
@@ -55,13 +56,13 @@ final class ExpiryScan {
 
   private final QueueTable queues;
   private final ConsumerService consumers;
-  private final long nowMs;
-  private final AgeCorrection ageCorrection;
+  private final HistoryMeter historyMeter;
+  private final AgeCutoffs ages;
   private final ReclaimCutoffs reclaimCutoffs;
   private final SizeCutoffs sizeCutoffs;
   private final long[] positions;
   private final long[] acknowledgedPositions;
-  private final Long2LongHashMap ageCutoffsByRetention = new Long2LongHashMap(-1);
+  private final Long2LongHashMap earlyBytesByTopicId = new Long2LongHashMap(0);
   private final IndexEntries entries = new IndexEntries(1);
   private int nextRow;
   private int lookupCount;
@@ -80,16 +81,16 @@ final class ExpiryScan {
   ExpiryScan(
       QueueTable queues,
       ConsumerService consumers,
-      long nowMs,
-      AgeCorrection ageCorrection,
+      HistoryMeter historyMeter,
+      AgeCutoffs ages,
       ReclaimCutoffs reclaimCutoffs,
       SizeCutoffs sizeCutoffs,
       long[] acknowledgedPositions) {
     this.acknowledgedPositions = acknowledgedPositions;
     this.queues = queues;
     this.consumers = consumers;
-    this.nowMs = nowMs;
-    this.ageCorrection = ageCorrection;
+    this.historyMeter = historyMeter;
+    this.ages = ages;
     this.reclaimCutoffs = reclaimCutoffs;
     this.sizeCutoffs = sizeCutoffs;
     positions = new long[queues.getRowLimit()];
@@ -124,6 +125,11 @@ final class ExpiryScan {
     return positions;
   }
 
+  /** Returns an estimate of what expires only because of the reclaim cutoffs. */
+  Long2LongHashMap getEarlyBytesByTopicId() {
+    return earlyBytesByTopicId;
+  }
+
   /** Keeps the messages that an unknown subscription to a matching topic would protect. */
   void excludeTopics(Predicate<TopicMetadata> mayHaveUnknownSubscription) {
     Map<Integer, Boolean> matchesByTopicId = new HashMap<>();
@@ -133,6 +139,7 @@ final class ExpiryScan {
       if (topic != null
           && matchesByTopicId.computeIfAbsent(
               topic.topicId(), _ -> mayHaveUnknownSubscription.test(topic))) {
+        earlyBytesByTopicId.remove(topic.topicId());
         positions[row] = dropsBacklog(topic) ? Math.min(positions[row], getTopicCutoff(topic)) : 0;
         if (positions[row] <= queues.getExpiredPosition(queueId)) {
           advancingRows.clear(row);
@@ -142,16 +149,21 @@ final class ExpiryScan {
   }
 
   private void scanQueue(int queueId, TopicMetadata topic) {
-    long cutoff = Math.max(getTopicCutoff(topic), reclaimCutoffs.getCutoff(queueId));
-    if (!queues.hasRetainedMessages(queueId) || cutoff <= queues.getExpiredPosition(queueId)) {
+    long cutoff =
+        Math.max(getTopicCutoff(topic), reclaimCutoffs.getCutoff(queueId, topic.topicId()));
+    if (!queues.hasRetainedMessages(queueId)) {
       // An empty queue advances too, or its next message would retain the log from long ago.
+      positions[QueueIds.getRow(queueId)] = Math.max(cutoff, reclaimCutoffs.commonCutoff());
+      return;
+    }
+    if (cutoff <= queues.getExpiredPosition(queueId)) {
       positions[QueueIds.getRow(queueId)] = cutoff;
       return;
     }
     // A message that waited for a predecessor's transaction must not expire before that one.
     if (consumers.getHoldMonitor().getReleaseAgeMs(topic, queueId) <= topic.config().retentionMs()
         || awaitsPredecessorExpiry(queueId, topic)) {
-      cutoff = Math.max(getSizeCutoff(topic), reclaimCutoffs.getCutoff(queueId));
+      cutoff = Math.max(getSizeCutoff(topic), reclaimCutoffs.getCutoff(queueId, topic.topicId()));
     }
     int row = QueueIds.getRow(queueId);
     if (cutoff <= acknowledgedPositions[row]) {
@@ -221,8 +233,20 @@ final class ExpiryScan {
     }
   }
 
-  private void raisePosition(int queueId, long position) {
+  private void raisePosition(int queueId, long cutoff) {
+    TopicMetadata topic = queues.findTopic(queueId);
+    if (topic == null) {
+      return;
+    }
     int row = QueueIds.getRow(queueId);
+    long position = Math.min(cutoff, ages.getMinRetentionPosition(topic.config()));
+    long earlyBytes =
+        historyMeter.estimateBytes(
+            queueId, Math.max(positions[row], getTopicCutoff(topic)), position);
+    if (earlyBytes > 0) {
+      earlyBytesByTopicId.put(
+          topic.topicId(), earlyBytesByTopicId.get(topic.topicId()) + earlyBytes);
+    }
     positions[row] = Math.max(positions[row], position);
     if (position > queues.getExpiredPosition(queueId)) {
       advancingRows.set(row);
@@ -234,7 +258,7 @@ final class ExpiryScan {
   }
 
   private long getTopicCutoff(TopicMetadata topic) {
-    return Math.max(getAgeCutoff(topic.config().retentionMs()), getSizeCutoff(topic));
+    return Math.max(ages.getCutoff(topic.config().retentionMs()), getSizeCutoff(topic));
   }
 
   private long getSizeCutoff(TopicMetadata topic) {
@@ -250,18 +274,7 @@ final class ExpiryScan {
     long retentionMs = topic.config().retentionMs();
     long releaseAgeMs = consumers.getHoldMonitor().getReleaseAgeMs(topic, queueId);
     return Math.max(
-        releaseAgeMs > retentionMs ? getAgeCutoff(retentionMs) : 0,
+        releaseAgeMs > retentionMs ? ages.getCutoff(retentionMs) : 0,
         releaseAgeMs > QuotaPolicy.RELEASE_GRACE_MS ? sizeCutoffs.all().get(topic.topicId()) : 0);
-  }
-
-  private long getAgeCutoff(long retentionMs) {
-    if (!ageCutoffsByRetention.containsKey(retentionMs)) {
-      ageCutoffsByRetention.put(
-          retentionMs,
-          queues
-              .getTimeline()
-              .findPositionByTime(ageCorrection.toTimestampMs(nowMs - retentionMs)));
-    }
-    return ageCutoffsByRetention.get(retentionMs);
   }
 }

@@ -1,13 +1,16 @@
 package io.pomelo.broker.retention.expiry;
 
 import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.broker.core.AgeCorrection;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.retention.measurement.HistoryMeter;
 import io.pomelo.broker.retention.measurement.LiveRecords;
+import io.pomelo.broker.retention.measurement.PendingSizeMeter;
 import io.pomelo.broker.retention.space.DiskUsage;
-import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.storage.compaction.ScanStatus;
 import java.io.IOException;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,7 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides, for one term of leadership, how far acknowledged messages expire at any age. They free
  * the disk's excess and no more. Normally that is a prefix of the log of the same size, and
- * otherwise the result of a {@link ReclaimSearch}.
+ * otherwise the result of a {@link ReclaimSearch}. Each topic stops at the limit that the last
+ * {@link HistoryLimitPass} has found.
  */
 final class ReclaimPlanner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReclaimPlanner.class);
@@ -32,6 +36,15 @@ final class ReclaimPlanner {
   private final ConsumerService consumers;
   private final DiskUsage diskUsage;
   private final LiveRecords liveRecords;
+  private final HistoryMeter historyMeter;
+  private final PendingSizeMeter pendingSizes;
+  private final AgeCorrection ageCorrection;
+
+  private @Nullable HistoryLimitPass limitPass;
+  private Long2LongHashMap limitsByTopicId = new Long2LongHashMap(0);
+
+  /** The {@link HistoryMeter#getPassCount} with which the last limit pass began. */
+  private long meterPassCount;
 
   private @Nullable ReclaimSearch search;
   private @Nullable ReclaimCutoffs searchResult;
@@ -44,7 +57,13 @@ final class ReclaimPlanner {
       QueueTable queues,
       ConsumerService consumers,
       DiskUsage diskUsage,
-      LiveRecords liveRecords) {
+      LiveRecords liveRecords,
+      HistoryMeter historyMeter,
+      PendingSizeMeter pendingSizes,
+      AgeCorrection ageCorrection) {
+    this.historyMeter = historyMeter;
+    this.pendingSizes = pendingSizes;
+    this.ageCorrection = ageCorrection;
     this.context = context;
     this.queues = queues;
     this.consumers = consumers;
@@ -55,9 +74,12 @@ final class ReclaimPlanner {
   }
 
   void poll() {
+    updateLimits();
     long nowMs = context.clock().getMonotonicMs();
-    if (search == null && isSearchDue(nowMs)) {
-      search = new ReclaimSearch(context.logRetention(), queues, consumers, diskUsage, liveRecords);
+    if (search == null && !limitsByTopicId.isEmpty() && isSearchDue(nowMs)) {
+      search =
+          new ReclaimSearch(
+              context.logRetention(), queues, consumers, diskUsage, liveRecords, limitsByTopicId);
       searchLogEndPosition = context.logRetention().getEndPosition();
       searchStartMs = nowMs;
     }
@@ -74,9 +96,6 @@ final class ReclaimPlanner {
   ReclaimCutoffs takeCutoffs() {
     ReclaimCutoffs result = searchResult;
     searchResult = null;
-    if (queues.getGroupStatus() == GroupStatus.DRAINING) {
-      return createCutoffs(Long.MAX_VALUE);
-    }
     long excessBytes = diskUsage.getExcessBytes();
     if (excessBytes > 0 && result != null) {
       return result;
@@ -87,10 +106,42 @@ final class ReclaimPlanner {
             : diskUsage.getMeter().findPrefixEnd(excessBytes));
   }
 
+  /** Returns cutoffs that expire all acknowledged messages, for a group that is being removed. */
+  ReclaimCutoffs createDrainingCutoffs() {
+    Long2LongHashMap unlimited = new Long2LongHashMap(Long.MAX_VALUE);
+    return new ReclaimCutoffs(queues.getTimeline().findPositionByRecord(Long.MAX_VALUE), unlimited);
+  }
+
   /** Stays within the timeline, so that later messages become visible above the cutoff. */
   private ReclaimCutoffs createCutoffs(long position) {
     return new ReclaimCutoffs(
-        Math.min(position, queues.getTimeline().findPositionByRecord(position)));
+        Math.min(position, queues.getTimeline().findPositionByRecord(position)), limitsByTopicId);
+  }
+
+  private void updateLimits() {
+    if (limitPass == null && historyMeter.getPassCount() != meterPassCount) {
+      long nowMs = context.log().getMajorityWallTimeMs();
+      // Limits are ready before the excess arises, and are not kept from an earlier shortage.
+      if (historyMeter.getPassCount() == 0
+          || diskUsage.getExcessBytes() < -2 * diskUsage.getNormalExcessBytes()) {
+        limitsByTopicId = new Long2LongHashMap(0);
+      } else if (nowMs != Long.MIN_VALUE) {
+        limitPass =
+            new HistoryLimitPass(
+                context,
+                queues,
+                consumers,
+                diskUsage,
+                historyMeter,
+                pendingSizes,
+                new AgeCutoffs(queues, ageCorrection, nowMs));
+      }
+      meterPassCount = historyMeter.getPassCount();
+    }
+    if (limitPass != null && limitPass.advancePass()) {
+      limitsByTopicId = limitPass.getLimitsByTopicId();
+      limitPass = null;
+    }
   }
 
   /** Any cutoff in the log would expire all acknowledged messages of the compacted files. */

@@ -13,6 +13,7 @@ import io.pomelo.storage.log.LogRetention;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Objects;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class ReclaimSearch implements IndexWalk {
   private final LogRetention log;
   private final long startPosition;
   private final ReclaimHistogram histogram;
+  private final Long2LongHashMap limitsByTopicId;
   private final IndexCursor cursor;
   private final BitSet rowsWithOlderRecords = new BitSet();
 
@@ -49,6 +51,7 @@ final class ReclaimSearch implements IndexWalk {
   private int row = -1;
   private int queueId;
   private long acknowledgedEndOffset;
+  private long limitPosition;
 
   /** The position that the common cutoff must exceed to expire the queue's visited entries. */
   private long expiryPosition;
@@ -58,7 +61,9 @@ final class ReclaimSearch implements IndexWalk {
       QueueTable queues,
       ConsumerService consumers,
       DiskUsage diskUsage,
-      LiveRecords liveRecords) {
+      LiveRecords liveRecords,
+      Long2LongHashMap limitsByTopicId) {
+    this.limitsByTopicId = limitsByTopicId;
     this.log = log;
     this.queues = queues;
     this.consumers = consumers;
@@ -113,7 +118,7 @@ final class ReclaimSearch implements IndexWalk {
   private void selectCutoff() {
     long cutoff = histogram.findCutoff(log.getEndPosition() - allowedEndPosition);
     visibleEndPosition = queues.getTimeline().findPositionByRecord(cutoff);
-    cutoffs = new ReclaimCutoffs(Math.min(cutoff, visibleEndPosition));
+    cutoffs = new ReclaimCutoffs(Math.min(cutoff, visibleEndPosition), limitsByTopicId);
     cursor.seekRange(queueId, 0, 0);
     row = -1;
   }
@@ -129,6 +134,7 @@ final class ReclaimSearch implements IndexWalk {
     long endOffset = 0;
     if (topic != null && queues.hasRetainedMessages(queueId)) {
       endOffset = queues.getIndexStore().getEndOffset(queueId);
+      limitPosition = limitsByTopicId.get(topic.topicId());
       acknowledgedEndOffset =
           isExpiryStopped(topic) ? 0 : consumers.getLowestUnacknowledgedOffset(queueId);
     }
@@ -149,7 +155,7 @@ final class ReclaimSearch implements IndexWalk {
     }
     boolean isCompacted = cursor.getPosition() < startPosition;
     expiryPosition =
-        cursor.getOffset() >= acknowledgedEndOffset
+        cursor.getOffset() >= acknowledgedEndOffset || visiblePosition >= limitPosition
             ? Long.MAX_VALUE
             : Math.max(
                 Math.max(expiryPosition, cursor.getPosition()), isCompacted ? visiblePosition : 0);

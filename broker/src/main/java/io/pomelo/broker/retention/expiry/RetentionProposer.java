@@ -7,6 +7,7 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.measurement.DiskMeter;
+import io.pomelo.broker.retention.measurement.HistoryMeter;
 import io.pomelo.broker.retention.measurement.LiveRecords;
 import io.pomelo.broker.retention.measurement.PendingSizeMeter;
 import io.pomelo.broker.retention.measurement.TopicSizeScan;
@@ -19,6 +20,7 @@ import io.pomelo.broker.retention.policy.ReplaySize;
 import io.pomelo.broker.retention.space.BacklogQuotas;
 import io.pomelo.broker.retention.space.DiskUsage;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +58,8 @@ final class RetentionProposer {
   private final DropAllowances drops = new DropAllowances();
   private final ReclaimPlanner reclaimPlanner;
   private final PendingSizeMeter pendingSizes;
+  private final HistoryMeter historyMeter;
+  private final EarlyExpiryReport report;
 
   /** Whether {@link #pendingSizes} has changed since the last size scan began. */
   private boolean havePendingSizesChanged;
@@ -97,7 +101,11 @@ final class RetentionProposer {
       LiveRecords liveRecords,
       BacklogQuotas quotas,
       PendingSizeMeter pendingSizes,
+      HistoryMeter historyMeter,
+      EarlyExpiryReport report,
       AgeCorrection ageCorrection) {
+    this.historyMeter = historyMeter;
+    this.report = report;
     this.context = context;
     this.ageCorrection = ageCorrection;
     this.queues = queues;
@@ -112,7 +120,16 @@ final class RetentionProposer {
       }
     }
     quotas.getReplaySizes().forEach(replays::inheritReplay);
-    reclaimPlanner = new ReclaimPlanner(context, queues, consumers, diskUsage, liveRecords);
+    reclaimPlanner =
+        new ReclaimPlanner(
+            context,
+            queues,
+            consumers,
+            diskUsage,
+            liveRecords,
+            historyMeter,
+            pendingSizes,
+            ageCorrection);
     sizeScanCapacityBytes = getQuotaCapacityBytes();
     expiryScanEndNanos = context.clock().getMonotonicNanos();
     sizeScanEndNanos = expiryScanEndNanos;
@@ -154,7 +171,7 @@ final class RetentionProposer {
       return;
     }
     if (!synchronizer.hasOtherGroups()) {
-      proposeExpiry(scan.getPositions());
+      proposeExpiry(scan);
       return;
     }
     isAwaitingRound = true;
@@ -163,13 +180,16 @@ final class RetentionProposer {
           isAwaitingRound = false;
           scan.excludeTopics(topic -> !synchronizer.getHorizon().isConfirmed(topic, epoch));
           if (scan.hasResult() && context.log().isLeader()) {
-            proposeExpiry(scan.getPositions());
+            proposeExpiry(scan);
           }
         });
   }
 
-  private void proposeExpiry(long[] positions) {
-    ExpireCommand expiry = new ExpireCommand(policyVersion, positions);
+  private void proposeExpiry(ExpiryScan scan) {
+    if (!isDraining()) {
+      report.recordExpiry(scan.getEarlyBytesByTopicId());
+    }
+    ExpireCommand expiry = new ExpireCommand(policyVersion, scan.getPositions());
     proposedPosition =
         formatVersion < FormatVersion.V2
             ? context.proposer().proposeCommand(CommandType.EXPIRE_MESSAGES, expiry)
@@ -192,7 +212,12 @@ final class RetentionProposer {
     boolean hasCapacityChanged =
         Math.abs(getQuotaCapacityBytes() - sizeScanCapacityBytes)
             > sizeScanCapacityBytes / SIZE_SCANS_PER_BUDGET;
+    // Messages reach their min-retention in an idle group too.
+    boolean awaitsMinRetention =
+        nowNanos - sizeScanEndNanos >= SIZE_SCAN_INTERVAL_NANOS
+            && quotas.hasMinRetentionViolation();
     if (!hasCapacityChanged
+        && !awaitsMinRetention
         && !havePendingSizesChanged
         && (appliedPosition - sizeScanPosition < minAppliedBytes
             || areTopicsWithinLimits(nowNanos))) {
@@ -211,10 +236,18 @@ final class RetentionProposer {
 
   private SizeLimitPass createSizePass() {
     DiskMeter meter = diskUsage.getMeter();
+    long nowMs =
+        Math.max(
+            context.dispatcher().getCommandTimestampMs(), context.log().getMajorityWallTimeMs());
     return new SizeLimitPass(
         context,
         queues,
-        new TopicSizeScan(context, queues, consumers, meters),
+        new TopicSizeScan(
+            context,
+            queues,
+            consumers,
+            meters,
+            new AgeCutoffs(queues, ageCorrection, nowMs)::getMinRetentionPosition),
         new QuotaPolicy.GroupSizes(
             meter.getBudgetBytes(),
             sizeScanCapacityBytes,
@@ -223,6 +256,10 @@ final class RetentionProposer {
             pendingSizes.hasResult() ? List.of() : quotas.listPendingViolations()),
         replays,
         drops);
+  }
+
+  private boolean isDraining() {
+    return queues.getGroupStatus() == GroupStatus.DRAINING;
   }
 
   private long getQuotaCapacityBytes() {
@@ -272,7 +309,8 @@ final class RetentionProposer {
   private void startExpiryScan(ExpiryScan.SizeCutoffs sizeCutoffs) {
     long nowMs = context.log().getMajorityWallTimeMs();
     if (nowMs != Long.MIN_VALUE) {
-      ReclaimCutoffs reclaimCutoffs = reclaimPlanner.takeCutoffs();
+      ReclaimCutoffs reclaimCutoffs =
+          isDraining() ? reclaimPlanner.createDrainingCutoffs() : reclaimPlanner.takeCutoffs();
       // policyVersion precedes the size scan, during which a topic may have been created.
       if (acknowledgedPolicyVersion != policyVersion
           || acknowledgedPositions.length != queues.getRowLimit()) {
@@ -283,8 +321,8 @@ final class RetentionProposer {
           new ExpiryScan(
               queues,
               consumers,
-              nowMs,
-              ageCorrection,
+              historyMeter,
+              new AgeCutoffs(queues, ageCorrection, nowMs),
               reclaimCutoffs,
               sizeCutoffs,
               acknowledgedPositions);

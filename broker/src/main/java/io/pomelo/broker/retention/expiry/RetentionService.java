@@ -7,6 +7,7 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.retention.measurement.HistoryMeter;
 import io.pomelo.broker.retention.measurement.LiveRecords;
 import io.pomelo.broker.retention.measurement.PendingSizeMeter;
 import io.pomelo.broker.retention.space.BacklogQuotas;
@@ -15,6 +16,7 @@ import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import java.util.ArrayList;
@@ -36,6 +38,8 @@ public final class RetentionService implements BrokerComponent {
   private final DiskUsage diskUsage;
   private final LiveRecords liveRecords;
   private final BacklogQuotas quotas;
+  private final HistoryMeter historyMeter;
+  private final EarlyExpiryReport report;
 
   /** Present while this replica leads. */
   private @Nullable RetentionProposer proposer;
@@ -59,6 +63,8 @@ public final class RetentionService implements BrokerComponent {
     this.diskUsage = diskUsage;
     this.liveRecords = liveRecords;
     this.quotas = quotas;
+    historyMeter = new HistoryMeter(context, queues, diskUsage.getMeter());
+    report = new EarlyExpiryReport(context.clock(), queues);
     context.dispatcher().registerCommandHandler(CommandType.EXPIRE_MESSAGES, this::applyExpiry);
     context
         .dispatcher()
@@ -67,6 +73,7 @@ public final class RetentionService implements BrokerComponent {
 
   @Override
   public void poll() {
+    historyMeter.poll();
     // Lost metadata may have extended a retention time.
     if (proposer != null && !queues.getConfirmation().isPending()) {
       proposer.poll();
@@ -84,6 +91,8 @@ public final class RetentionService implements BrokerComponent {
             liveRecords,
             quotas,
             new PendingSizeMeter(context, queues, timers, transactions),
+            historyMeter,
+            report,
             ageCorrection);
   }
 
@@ -93,7 +102,13 @@ public final class RetentionService implements BrokerComponent {
   }
 
   @Override
+  public void collectMetrics(List<MetricSample> samples) {
+    report.collectMetrics(samples);
+  }
+
+  @Override
   public void collectHealthIssues(List<HealthIssue> issues) {
+    report.collectHealthIssues(issues);
     if (!context.log().isLeader()) {
       return;
     }

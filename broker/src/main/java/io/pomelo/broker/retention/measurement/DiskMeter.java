@@ -56,6 +56,11 @@ public final class DiskMeter {
     return Math.max(log.getStartPosition(), liveRecords.getReleasedPosition());
   }
 
+  /** Returns the retained bytes outside the log's entries and the compacted files. */
+  public long getNonRecordBytes() {
+    return countBytesFrom(log.getEndPosition()) - compacted.getDiskBytes();
+  }
+
   /** Returns the size of the replaced index and schedule files that still exist. */
   public long getRetiredQueueBytes() {
     return indexes.getRetiredDiskBytes() + timers.getRetiredDiskBytes();

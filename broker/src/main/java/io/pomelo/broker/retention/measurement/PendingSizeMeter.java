@@ -103,6 +103,11 @@ public final class PendingSizeMeter {
         measuredBytes + history.getSum());
   }
 
+  /** Returns the size of the pending records without their schedule events; 0 without a result. */
+  public long getRecordBytes() {
+    return hasResult ? Math.max(0, totalBytes - resultEventBytes - getReleasedBytes()) : 0;
+  }
+
   /** Returns what schedule queues take beyond the topics' sizes: history, journal and padding. */
   private long getSharedBytes() {
     return hasResult ? Math.max(0, timers.getEventDiskBytes() - resultEventBytes) : 0;

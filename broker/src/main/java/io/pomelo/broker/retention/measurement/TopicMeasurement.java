@@ -36,13 +36,13 @@ final class TopicMeasurement implements IndexWalk {
     this.minPosition = minPosition;
     this.meter = meter;
     this.minOffsets = minOffsets;
-    queueIds =
-        topic.listRanges(groupId).stream()
-            .flatMapToInt(
-                range ->
-                    IntStream.range(
-                        range.firstQueueId(), range.firstQueueId() + range.queueCount()))
-            .toArray();
+    queueIds = listQueueIds(topic, groupId);
+  }
+
+  static int[] listQueueIds(TopicMetadata topic, int groupId) {
+    return topic.listRanges(groupId).stream()
+        .flatMapToInt(range -> IntStream.range(range.firstQueueId(), range.getEndQueueId()))
+        .toArray();
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.consumer.state.SubscriptionSummary;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.queue.QueueLimits;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One measurement of all topics' {@link TopicSizes} on the leader, which spans many polls. */
@@ -19,12 +21,17 @@ public final class TopicSizeScan {
    * The age up to which a backlog that is being read counts as young. On a small disk, the messages
    * between two offset commits can exceed the automatic quota, and should cause only backpressure.
    */
-  static final long YOUNG_BACKLOG_MS = 5000;
+  public static final long YOUNG_BACKLOG_MS = 5000;
 
   /** The meters of one term of leadership. */
-  public record Meters(QueueMeter backlog, QueueMeter retained, QueueMeter reserved) {
+  public record Meters(
+      QueueMeter backlog, QueueMeter retained, QueueMeter reserved, QueueMeter guaranteed) {
     public Meters(QueueTable queues) {
-      this(new QueueMeter(queues), new QueueMeter(queues), new QueueMeter(queues));
+      this(
+          new QueueMeter(queues),
+          new QueueMeter(queues),
+          new QueueMeter(queues),
+          new QueueMeter(queues));
     }
   }
 
@@ -32,7 +39,8 @@ public final class TopicSizeScan {
       TopicMetadata topic,
       TopicMeasurement backlog,
       @Nullable TopicMeasurement retained,
-      @Nullable TopicMeasurement reserved) {}
+      @Nullable TopicMeasurement reserved,
+      @Nullable TopicMeasurement guaranteed) {}
 
   private final BrokerContext context;
   private final QueueTable queues;
@@ -44,7 +52,11 @@ public final class TopicSizeScan {
   private final long oldPosition;
 
   public TopicSizeScan(
-      BrokerContext context, QueueTable queues, ConsumerService consumers, Meters meters) {
+      BrokerContext context,
+      QueueTable queues,
+      ConsumerService consumers,
+      Meters meters,
+      ToLongFunction<TopicConfig> minRetentionPositions) {
     this.context = context;
     this.queues = queues;
     this.consumers = consumers;
@@ -52,6 +64,7 @@ public final class TopicSizeScan {
     meters.backlog().removeDeletedQueues();
     meters.retained().removeDeletedQueues();
     meters.reserved().removeDeletedQueues();
+    meters.guaranteed().removeDeletedQueues();
     for (TopicMetadata topic : queues.getMetadata().listTopics()) {
       long unconfirmedMs = consumers.getSynchronizer().getHorizon().getUnconfirmedMs(topic);
       topics.add(
@@ -64,6 +77,13 @@ public final class TopicSizeScan {
               unconfirmedMs > YOUNG_BACKLOG_MS
                   ? addMeasurement(
                       topic, meters.reserved(), _ -> 0, findPositionByAge(unconfirmedMs))
+                  : null,
+              topic.config().minRetentionMs() > 0
+                  ? addMeasurement(
+                      topic,
+                      meters.guaranteed(),
+                      _ -> 0,
+                      minRetentionPositions.applyAsLong(topic.config()))
                   : null));
     }
   }
@@ -111,6 +131,7 @@ public final class TopicSizeScan {
         backlog,
         measured.retained() == null ? null : measured.retained().createSizes(maxJournalBytes),
         measured.reserved() == null ? null : measured.reserved().createSizes(maxJournalBytes),
+        measured.guaranteed() == null ? null : measured.guaranteed().createSizes(maxJournalBytes),
         slowest.map(SubscriptionSummary::consumerGroup).orElse(""),
         slowest.filter(SubscriptionSummary::hasMembers).isPresent()
             && largest.orElseThrow().firstVisiblePosition() >= oldPosition,

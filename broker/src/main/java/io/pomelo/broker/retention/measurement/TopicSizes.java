@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param retained all unexpired messages; null without a {@code retention-size}
  * @param reserved the messages since another broker group's outage stopped the topic's expiry; null
  *     without such an outage
+ * @param guaranteed the messages that are younger than {@code min-retention}; null without one
  * @param slowestGroup the consumer group that is furthest behind in the largest queue of the
  *     backlog; empty if there is none
  * @param isBacklogYoung whether that group is running, and that queue's backlog is recent
@@ -23,7 +24,18 @@ public record TopicSizes(
     MessageSizes backlog,
     @Nullable MessageSizes retained,
     @Nullable MessageSizes reserved,
+    @Nullable MessageSizes guaranteed,
     String slowestGroup,
     boolean isBacklogYoung,
     long acknowledgedBacklogBytes,
-    long releaseAgeMs) {}
+    long releaseAgeMs) {
+  /** Returns the disk space of the guaranteed messages that are no part of the backlog. */
+  public long estimateGuaranteedHistoryBytes() {
+    if (guaranteed == null || guaranteed.recordBytes() == 0) {
+      return 0;
+    }
+    double historyBytes =
+        (double) (guaranteed.recordBytes() - guaranteed.computeOverlapBytes(backlog));
+    return (long) (historyBytes / guaranteed.recordBytes() * guaranteed.diskBytes());
+  }
+}

@@ -22,6 +22,9 @@ import java.util.List;
  *           a sealed queue's transaction
  * reserved  2/3 of the outage space             refuse              trim acknowledged ones; refuse
  *                                                                   if the backlog takes the space
+ * younger   the automatic quota, or the explicit refuse             refuse
+ * than min- one if that is larger
+ * retention
  * pending   2/3 of what others leave of 80%     refuse pending      refuse pending
  * </pre>
  *
@@ -93,18 +96,24 @@ public final class QuotaPolicy {
   private QuotaDecision evaluateTopics(List<TopicSizes> topics) {
     long totalBacklogBytes = topics.stream().mapToLong(topic -> topic.backlog().diskBytes()).sum();
     long totalReplayedBytes = topics.stream().mapToLong(this::estimateReplayedBytes).sum();
+    long guaranteedBytes =
+        topics.stream().mapToLong(TopicSizes::estimateGuaranteedHistoryBytes).sum();
     boolean areReplaysExempt =
         totalBacklogBytes + pendingBytes < (long) (group.capacityBytes() * TOTAL_REPLAY_SHARE);
     for (TopicSizes topic : topics) {
       int violationCount = violations.size();
       long otherReplayedBytes = totalReplayedBytes - estimateReplayedBytes(topic);
+      long allBytes = totalBacklogBytes + pendingBytes + guaranteedBytes;
+      long occupiedBytes = allBytes - (areReplaysExempt ? otherReplayedBytes : 0);
       evaluateTopic(
           topic,
-          totalBacklogBytes - (areReplaysExempt ? otherReplayedBytes : 0) + pendingBytes,
+          occupiedBytes - topic.estimateGuaranteedHistoryBytes(),
           totalBacklogBytes - otherReplayedBytes);
+      if (violations.size() == violationCount && topic.guaranteed() != null) {
+        evaluateGuaranteedMessages(topic, topic.guaranteed(), occupiedBytes);
+      }
       if (violations.size() == violationCount) {
-        evaluatePendingMessages(
-            topic, totalBacklogBytes - (areReplaysExempt ? totalReplayedBytes : 0) + pendingBytes);
+        evaluatePendingMessages(topic, allBytes - (areReplaysExempt ? totalReplayedBytes : 0));
       }
     }
     return new QuotaDecision(violations, trims, headroomBytes, isDropQuotaNear);
@@ -200,6 +209,19 @@ public final class QuotaPolicy {
         || (getOutageSpaceBytes(capacityBytes) < capacityBytes * MIN_OUTAGE_SPACE_SHARE
             && reserved.computeOverlapBytes(topic.backlog()) > quotaBytes)) {
       violations.add(new QuotaViolation(topic.topicId(), QuotaViolation.UNKNOWN_GROUP, quotaBytes));
+    }
+  }
+
+  /** They cannot expire, so they take the topic's part of the disk as a backlog does. */
+  private void evaluateGuaranteedMessages(
+      TopicSizes topic, MessageSizes guaranteed, long occupiedBytes) {
+    long quotaBytes =
+        Math.max(
+            topic.config().backlogQuotaBytes(),
+            computeAutomaticQuotaBytes(guaranteed, group.capacityBytes(), occupiedBytes));
+    headroomBytes = Math.min(headroomBytes, quotaBytes - guaranteed.recordBytes());
+    if (guaranteed.recordBytes() > quotaBytes) {
+      violations.add(new QuotaViolation(topic.topicId(), QuotaViolation.MIN_RETENTION, quotaBytes));
     }
   }
 

@@ -23,6 +23,12 @@ public record QuotaViolation(int topicId, String consumerGroup, long quotaBytes)
    */
   static final String PENDING_MESSAGES = "@";
 
+  /**
+   * Stands for the messages that {@code min-retention} keeps. It is no valid consumer group name,
+   * and needs format version 4.
+   */
+  public static final String MIN_RETENTION = "<";
+
   /** Stands for the transactions of sealed queues. It is no valid consumer group name. */
   static final String SEALED_TRANSACTIONS = "!";
 
@@ -61,6 +67,8 @@ public record QuotaViolation(int topicId, String consumerGroup, long quotaBytes)
               "its messages cannot expire until the subscriptions of another broker group are copied; restore the group that 'pomelo cluster health' names, or raise the quota with 'pomelo topic alter --backlog-quota'";
           case SEALED_TRANSACTIONS ->
               "it drops nothing while messages may wait for a transaction of a sealed queue; decide it with 'pomelo transaction', or restore the group that 'pomelo cluster health' names";
+          case MIN_RETENTION ->
+              "the messages that its min-retention keeps take that much; sends resume as they age, or lower it with 'pomelo topic alter --min-retention', raise the quota with --backlog-quota, or add disk space";
           case PENDING_MESSAGES ->
               "its pending timers and open transactions take that much, so further ones are refused; cancel or decide them, or raise the quota with 'pomelo topic alter --backlog-quota'";
           case SubscriptionId.RESOLVING_GROUP ->

@@ -83,6 +83,11 @@ public final class BacklogQuotas implements BrokerComponent {
     return violation != null && !violation.concernsPendingMessages();
   }
 
+  public boolean hasMinRetentionViolation() {
+    return violationsByTopicId.values().stream()
+        .anyMatch(violation -> violation.consumerGroup().equals(QuotaViolation.MIN_RETENTION));
+  }
+
   public List<QuotaViolation> listPendingViolations() {
     return violationsByTopicId.values().stream()
         .filter(QuotaViolation::concernsPendingMessages)
