@@ -43,6 +43,10 @@
     <!-- That of the oldest supported Spring Boot: later versions add overloads. -->
     <micrometer.version>1.15.12</micrometer.version>
     <prometheus.version>1.10.0</prometheus.version>
+    <!-- The test JVMs of one module. A suffix C multiplies by the cores, and gives at least one. -->
+    <test.forkCount>1</test.forkCount>
+    <!-- Most nodes of tests live for seconds, in which the optimizing compiler only costs time. -->
+    <test.nodeCompilerLevel>1</test.nodeCompilerLevel>
     <test.jvmTimeoutSeconds>2100</test.jvmTimeoutSeconds>
   </properties>
 
@@ -302,10 +306,12 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --add-opens java.base/jdk.internal.misc=ALL-UNNAMED --add-opens java.base/java.lang=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <forkCount>${test.forkCount}</forkCount>
             <!-- Ends a test JVM that ignores the interrupt of JUnit's timeout. -->
             <forkedProcessTimeoutInSeconds>${test.jvmTimeoutSeconds}</forkedProcessTimeoutInSeconds>
             <systemPropertyVariables>
               <logback.configurationFile>${maven.multiModuleProjectDirectory}/.mvn/logback-test.xml</logback.configurationFile>
+              <pomelo.nodeJvmOption>-XX:TieredStopAtLevel=${test.nodeCompilerLevel}</pomelo.nodeJvmOption>
               <junit.jupiter.execution.timeout.default>5m</junit.jupiter.execution.timeout.default>
               <junit.jupiter.execution.timeout.threaddump.enabled>true</junit.jupiter.execution.timeout.threaddump.enabled>
             </systemPropertyVariables>

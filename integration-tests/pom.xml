@@ -9,6 +9,12 @@
   <artifactId>pomelo-integration-tests</artifactId>
   <description>Tests on real processes, and module rules</description>
 
+  <properties>
+    <test.forkCount>0.07C</test.forkCount>
+    <!-- These tests put their nodes under load. -->
+    <test.nodeCompilerLevel>4</test.nodeCompilerLevel>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>

@@ -9,6 +9,10 @@
   <artifactId>pomelo-simulation</artifactId>
   <description>The deterministic simulator</description>
 
+  <properties>
+    <test.forkCount>0.3C</test.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>

@@ -34,11 +34,16 @@ final class ClusterHealthCommand implements Callable<Integer> {
     ClusterHealth health = awaitHealth(cluster.listAddresses());
     if (output.isJson()) {
       output.printObject(health);
-    } else if (health.healthy()) {
+    } else if (health.causes().isEmpty()) {
       output.getOut().println("All " + health.nodeCount() + " nodes are healthy.");
       output.getOut().flush();
     } else {
       output.printRows("causes", health.causes());
+    }
+    if (!output.isJson()) {
+      health
+          .warnings()
+          .forEach(warning -> output.getErr().println("warning: " + warning.message()));
     }
     return health.healthy() ? ExitCode.OK : ExitCode.SOFTWARE;
   }

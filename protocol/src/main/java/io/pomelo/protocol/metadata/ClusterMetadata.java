@@ -342,6 +342,7 @@ public final class ClusterMetadata implements Encodable {
                 || shards.version() > baseVersion
                 || appliedMoves != null
                 || MetadataUpdate.needsShardIds(changedTopics)
+                || MetadataUpdate.hasMinRetention(changedTopics)
             ? topology
             : null,
         recipient.isNode() && credentials.version() > baseVersion ? credentials : null,

@@ -50,10 +50,14 @@ public record MetadataUpdate(
   private static final int HAS_SHARD_IDS = 32;
   private static final int HAS_HANDOVERS = 64;
 
+  /** The update ends with the {@code min-retention} of each topic, which release 0.3.0 ignores. */
+  private static final int HAS_MIN_RETENTIONS = 8;
+
   public MetadataUpdate {
     if (topology == null
         && (unconfirmedSeal != null
             || attributes != null
+            || hasMinRetention(topics)
             || shards != null
             || needsShardIds(topics)
             || !handedOverMoveIds.isEmpty())) {
@@ -76,6 +80,10 @@ public record MetadataUpdate(
         (flags & HAS_UNCONFIRMED_SEAL) != 0 ? UnconfirmedSeal.decode(source) : null;
     TopicAttributes attributes =
         (flags & HAS_ATTRIBUTES) != 0 ? TopicAttributes.decode(source) : null;
+    if ((flags & HAS_MIN_RETENTIONS) != 0) {
+      topics =
+          topics.stream().map(topic -> topic.withMinRetentionMs(Wire.readVarLong(source))).toList();
+    }
     ShardTable shards = (flags & HAS_SHARDS) != 0 ? ShardTable.decode(source) : null;
     if ((flags & HAS_SHARD_IDS) != 0) {
       topics = topics.stream().map(topic -> topic.decodeShardIds(source)).toList();
@@ -100,6 +108,10 @@ public record MetadataUpdate(
     return topics.stream().anyMatch(TopicMetadata::needsShardIds);
   }
 
+  static boolean hasMinRetention(List<TopicMetadata> topics) {
+    return topics.stream().anyMatch(topic -> topic.config().minRetentionMs() > 0);
+  }
+
   @Override
   public void encode(ByteBuf target) {
     Wire.writeUuid(target, clusterId);
@@ -111,6 +123,7 @@ public record MetadataUpdate(
         (topology == null ? 0 : HAS_TOPOLOGY)
             | (unconfirmedSeal == null ? 0 : HAS_UNCONFIRMED_SEAL)
             | (attributes == null ? 0 : HAS_ATTRIBUTES)
+            | (hasMinRetention(topics) ? HAS_MIN_RETENTIONS : 0)
             | (shards == null ? 0 : HAS_SHARDS)
             | (hasShardIds ? HAS_SHARD_IDS : 0)
             | (handedOverMoveIds.isEmpty() ? 0 : HAS_HANDOVERS));
@@ -129,6 +142,9 @@ public record MetadataUpdate(
     }
     if (attributes != null) {
       attributes.encode(target);
+    }
+    if (hasMinRetention(topics)) {
+      topics.forEach(topic -> Wire.writeVarLong(target, topic.config().minRetentionMs()));
     }
     if (shards != null) {
       shards.encode(target);
