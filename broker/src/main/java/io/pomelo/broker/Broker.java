@@ -19,6 +19,7 @@ import io.pomelo.broker.inspection.InspectionService;
 import io.pomelo.broker.inspection.KeyUsageTracker;
 import io.pomelo.broker.memory.MemoryBudgets;
 import io.pomelo.broker.migration.SealMigration;
+import io.pomelo.broker.move.MoveService;
 import io.pomelo.broker.producer.ProducerService;
 import io.pomelo.broker.producer.SessionTable;
 import io.pomelo.broker.queue.QueueTable;
@@ -28,6 +29,9 @@ import io.pomelo.broker.retention.expiry.RetentionService;
 import io.pomelo.broker.retention.measurement.LiveRecords;
 import io.pomelo.broker.retention.space.BacklogQuotas;
 import io.pomelo.broker.retention.space.DiskUsage;
+import io.pomelo.broker.shard.MoveParticipant;
+import io.pomelo.broker.shard.OwnerSearches;
+import io.pomelo.broker.shard.ShardOwnership;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.Limits;
@@ -55,7 +59,9 @@ import io.pomelo.storage.staging.TimerBodyStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 
 /** One replica's broker: it assembles the components and passes the replica's events to them. */
 public final class Broker implements StateMachine, RequestHandler {
@@ -76,6 +82,7 @@ public final class Broker implements StateMachine, RequestHandler {
   private final ReplicaBacklog backlog;
   private final ConsumerService consumers;
   private final SealMigration migration;
+  private final MoveService moves;
   private final SessionTable sessions;
   private final CompactedStore compacted;
   private final TimerBodyStore timerBodies;
@@ -144,9 +151,15 @@ public final class Broker implements StateMachine, RequestHandler {
             environment.initialMetadata(),
             relocations,
             new HistoryClient(context, this::getMetadata));
-    timers = new TimerService(context, checkpoint, queues, timerBodies, this::findRollback);
+    ShardOwnership ownership = new ShardOwnership(checkpoint);
+    OwnerSearches ownerSearches =
+        new OwnerSearches(context, ownership, () -> getMetadata().getTopology());
+    timers =
+        new TimerService(
+            context, checkpoint, queues, timerBodies, this::findRollback, ownerSearches);
     AgeCorrection ageCorrection = new AgeCorrection(context, checkpoint);
-    transactions = new TransactionService(context, checkpoint, queues, timers, ageCorrection);
+    transactions =
+        new TransactionService(context, checkpoint, queues, timers, ageCorrection, ownerSearches);
     backlog = new ReplicaBacklog(context, timers::getFiringLagMs);
     consumers = new ConsumerService(context, checkpoint, queues, backlog);
     new NewConsumerMarks().registerHandlers(dispatcher);
@@ -163,6 +176,21 @@ public final class Broker implements StateMachine, RequestHandler {
             () -> diskUsage.isShortOfSpace() || backlog.getDelayMs() > MAX_HISTORY_COPY_DELAY_MS,
             () ->
                 Math.min(timers.getLowestPendingPosition(), transactions.getLowestHeldPosition()));
+    SequencedMap<String, MoveParticipant> participants = new LinkedHashMap<>();
+    participants.put("transactions", transactions.getMoves());
+    participants.put("subscriptions", subscriptionMover);
+    moves =
+        new MoveService(
+            context,
+            checkpoint,
+            queues,
+            history,
+            timers.getMoves(),
+            transactions.getMoves(),
+            ownership,
+            participants,
+            diskUsage,
+            backlog);
     BacklogQuotas quotas = new BacklogQuotas(context, checkpoint);
     KeyUsageTracker keyUsage = new KeyUsageTracker(context, checkpoint, queues);
     stores =
@@ -202,6 +230,9 @@ public final class Broker implements StateMachine, RequestHandler {
             subscriptionMover,
             migration,
             history,
+            ownership,
+            ownerSearches,
+            moves,
             new RetentionService(
                 context,
                 queues,
@@ -237,7 +268,7 @@ public final class Broker implements StateMachine, RequestHandler {
 
   /** Returns what the leader tells the controller about sealed queues. */
   public GroupReport createReport() {
-    return migration.createReport();
+    return migration.createReport().withMoves(moves.listReports());
   }
 
   public List<HealthIssue> listHealthIssues() {

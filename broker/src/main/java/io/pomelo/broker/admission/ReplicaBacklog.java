@@ -117,7 +117,7 @@ public final class ReplicaBacklog implements BrokerComponent {
   }
 
   /** Returns, on the leader, the delay of firing and of the fastest majority that includes it. */
-  long computeGroupDelayMs() {
+  public long computeGroupDelayMs() {
     long firingDelayMs = Math.max(0, firingLagMs.getAsLong() - FIRING_ALLOWANCE_MS);
     return firingDelayMs + Math.max(getDelayMs(), log.getFollowerBacklogDelayMs());
   }

@@ -60,6 +60,33 @@ public final class CommandType {
   /** The body is a SubscriptionId and the i64 latest creation time that is confirmed. */
   public static final int CONFIRM_START = 179;
 
+  /** The body is the i64 move id. */
+  public static final int BEGIN_EXPORT = 180;
+
+  /** The body is the i64 move id and the i64 export id. */
+  public static final int END_EXPORT = 181;
+
+  /** The body is that of END_EXPORT. */
+  public static final int FREEZE_SHARD = 182;
+
+  /** The body is the proposed MoveDecision. */
+  public static final int DECIDE_MOVE = 183;
+
+  /** The body is a ShardPage and its items. */
+  public static final int IMPORT_PAGE = 184;
+
+  /** The body is the source's MoveDecision. */
+  public static final int FINISH_IMPORT = 185;
+
+  /** The body lists imported cancellations, each with the positions of its timer's copies. */
+  public static final int RESOLVE_CANCELLATIONS = 186;
+
+  /** The body is the i64 ownership version that the leader has seen, and a CancelTimersRequest. */
+  public static final int CANCEL_OWNED_TIMERS = 187;
+
+  /** The body is an OwnerRequest. */
+  public static final int DECIDE_OWNED_TRANSACTIONS = 188;
+
   /** The body is the i64 lowest first id and the i64 restore generation; see {@link RecordIds}. */
   public static final int BEGIN_ID_EPOCH = 144;
 

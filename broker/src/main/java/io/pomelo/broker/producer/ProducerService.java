@@ -74,6 +74,7 @@ public final class ProducerService implements BrokerComponent {
   private final TransactionService transactions;
   private final DiskUsage diskUsage;
   private final RecordRouter router;
+  private final MoveGuard moveGuard;
   private final ReplicaBacklog backlog;
   private final SendMetrics metrics;
   private final Map<ClientConnection, Long2ObjectHashMap<Sender>> sendersByConnection =
@@ -105,10 +106,12 @@ public final class ProducerService implements BrokerComponent {
     this.diskUsage = diskUsage;
     this.backlog = backlog;
     metrics = new SendMetrics(context.clock());
+    moveGuard = new MoveGuard(context.groupId(), queues);
     router =
         new RecordRouter(
             context.recordIds(),
             new LayoutGuard(context),
+            moveGuard,
             sessions.getAttemptHistory(),
             queues,
             timers,
@@ -238,6 +241,7 @@ public final class ProducerService implements BrokerComponent {
     String producerGroup = session == null ? "" : session.getProducerGroup();
     checkAdmission(
         batch, !producerGroup.isEmpty() && containsHalfMessage(body) ? producerGroup : "");
+    moveGuard.checkNoHiddenQueue(body);
     if (session != null && session.getEpoch() == batch.epoch()) {
       reserveSequence(sender, session, batch);
     }
@@ -312,6 +316,8 @@ public final class ProducerService implements BrokerComponent {
     if (!router.hasCapacity()) {
       return false;
     }
+    // The leader admits no send during a freeze, and a handover must never omit one.
+    context.dispatcher().getFreeze().thawShard();
     boolean wasAdmittedHere = command.request() != null;
     long arrivalNanos = 0;
     if (wasAdmittedHere) {

@@ -11,7 +11,9 @@ import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.metadata.ShardMove;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.move.MovedShard;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.producer.ProduceResponse.Rejection;
@@ -50,6 +52,10 @@ final class RecordRouter {
           "the credential lacks the produce permission on the topic, or a producer group for a transaction");
   private static final Refusal QUEUE_SEALED =
       new Refusal(ErrorCode.QUEUE_SEALED, "the queue was split or moved");
+  private static final Refusal TRANSACTION_SPANS_MOVE =
+      new Refusal(
+          ErrorCode.INVALID_ARGUMENT,
+          "only some of the transaction's messages are in a shard that is moving to another broker group; use one key");
   private static final Refusal SEAL_UNCONFIRMED =
       new Refusal(
           ErrorCode.REPLICA_UNAVAILABLE,
@@ -90,6 +96,7 @@ final class RecordRouter {
   private final RecordIds recordIds;
   private final AttemptHistory history;
   private final LayoutGuard layoutGuard;
+  private final MoveGuard moveGuard;
   private final QueueTable queues;
   private final TimerService timers;
   private final TransactionService transactions;
@@ -104,6 +111,7 @@ final class RecordRouter {
   RecordRouter(
       RecordIds recordIds,
       LayoutGuard layoutGuard,
+      MoveGuard moveGuard,
       AttemptHistory history,
       QueueTable queues,
       TimerService timers,
@@ -113,6 +121,7 @@ final class RecordRouter {
     this.keyUsage = keyUsage;
     this.recordIds = recordIds;
     this.layoutGuard = layoutGuard;
+    this.moveGuard = moveGuard;
     this.history = history;
     this.queues = queues;
     this.timers = timers;
@@ -157,6 +166,9 @@ final class RecordRouter {
         end += MessageRecord.getSize(records, end);
         recordIndex++;
       } while (continues);
+      if (refusal == null && moveGuard.spansMove(records, start, end, position)) {
+        refusal = TRANSACTION_SPANS_MOVE;
+      }
 
       SendAttempt attempt =
           attempts.isEmpty() ? SendAttempt.ANONYMOUS : attempts.get(firstRecordIndex);
@@ -191,12 +203,14 @@ final class RecordRouter {
     int markedQueueId = MessageRecord.getQueueId(records, index);
     int queueId = markedQueueId & ~MessageRecord.DENIED_QUEUE_BIT;
     if (queues.getSeals().isSealed(queueId)) {
-      return QUEUE_SEALED;
+      return refuseMovedRecord(queueId, records, index);
     }
     TopicMetadata topic = queues.findTopic(queueId);
     if (topic == null) {
       // After QUEUE_SEALED, the client finds the successor or the deletion in newer metadata.
-      return queues.isSuperseded(queueId) || layoutGuard.mayUseLostLayout()
+      return queues.isSuperseded(queueId)
+              || queues.getMoves().isHidden(queueId)
+              || layoutGuard.mayUseLostLayout()
           ? QUEUE_SEALED
           : TOPIC_DELETED;
     }
@@ -208,7 +222,7 @@ final class RecordRouter {
       return PERMISSION_DENIED;
     }
     if (queues.hasKeyMoved(queueId, MessageRecord.getKeyHash(records, index))) {
-      return QUEUE_SEALED;
+      return refuseMovedRecord(queueId, records, index);
     }
     String quotaMessage =
         quotas.hasViolations() ? quotas.findRefusalMessage(topic.topicId()) : null;
@@ -236,6 +250,14 @@ final class RecordRouter {
       return TOO_MANY_OVERDUE_SECONDS;
     }
     return timers.isSecondFull(deliverAtMs) ? SECOND_FULL : null;
+  }
+
+  /** Names the move, so that the producer need not wait for the controller to publish it. */
+  private Refusal refuseMovedRecord(int queueId, ByteBuf records, int index) {
+    ShardMove move = moveGuard.findHandover(queueId, MessageRecord.getKeyHash(records, index));
+    return move == null
+        ? QUEUE_SEALED
+        : new Refusal(ErrorCode.QUEUE_SEALED, MovedShard.formatMessage(move.moveId()));
   }
 
   private boolean wouldBePending(ByteBuf records, int index) {

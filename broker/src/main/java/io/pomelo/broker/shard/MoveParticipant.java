@@ -46,8 +46,8 @@ public interface MoveParticipant {
   void importState(MovingShard shard, List<byte[]> parts);
 
   /**
-   * Runs during apply on the source, before it gives up the queues. A restored group calls it
-   * without an export.
+   * Runs during apply on the source, before it gives up the queues. A restored group may call it
+   * without an export, or lose queues without this call.
    */
   void discardState(MovingShard shard);
 }

@@ -20,6 +20,8 @@ public final class ShardOwnership implements BrokerComponent {
   private long lastHandoverPosition;
   private final Set<Integer> importedGroupIds = new TreeSet<>();
 
+  private final ImportedIds importedIds = new ImportedIds();
+
   /** Derived from the imports, which restore it. */
   private int undecidedImportCount;
 
@@ -29,6 +31,7 @@ public final class ShardOwnership implements BrokerComponent {
       version = section.readLong();
       lastHandoverPosition = section.readLong();
       importedGroupIds.addAll(Wire.readList(section, Wire::readVarInt));
+      importedIds.restoreState(section);
     }
   }
 
@@ -50,6 +53,10 @@ public final class ShardOwnership implements BrokerComponent {
   /** Returns whether this group has ever imported a timer that {@code groupId} has stored. */
   public boolean hasImportedTimersOf(int groupId) {
     return importedGroupIds.contains(groupId);
+  }
+
+  public ImportedIds getImportedIds() {
+    return importedIds;
   }
 
   public void recordImportedTimer(int originGroupId) {
@@ -74,6 +81,7 @@ public final class ShardOwnership implements BrokerComponent {
     if (version != 0 || !importedGroupIds.isEmpty()) {
       ByteBuf section = Unpooled.buffer().writeLong(version).writeLong(lastHandoverPosition);
       Wire.writeList(section, importedGroupIds, Wire::writeVarInt);
+      importedIds.encode(section);
       builder.addSection(SECTION, section);
     }
   }

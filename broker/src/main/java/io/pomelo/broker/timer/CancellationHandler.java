@@ -1,22 +1,29 @@
 package io.pomelo.broker.timer;
 
-import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.shard.OwnerSearches;
+import io.pomelo.broker.shard.ShardOwnership;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.move.OwnerRequest;
 import io.pomelo.protocol.security.NamePatterns;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.protocol.timer.CancelTimersRequest;
 import io.pomelo.protocol.timer.CancelTimersResponse;
 import io.pomelo.storage.schedule.CancelOutcome;
 import io.pomelo.storage.schedule.ScheduleStore;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -31,6 +38,12 @@ final class CancellationHandler {
   private final ScheduleStore store;
   private final HeldTimers heldTimers;
   private final HandleVerifier verifier;
+  private final ShardOwnership ownership;
+  private final MovedCancellations movedCancellations;
+
+  /** Receives the results of each request whose command is proposed. */
+  private final Map<Request, Consumer<List<ErrorCode>>> responders = new IdentityHashMap<>();
+
   private int unansweredTimerCount;
 
   CancellationHandler(
@@ -38,7 +51,12 @@ final class CancellationHandler {
       QueueTable queues,
       ScheduleStore store,
       HeldTimers heldTimers,
-      LongUnaryOperator rollbackFinder) {
+      LongUnaryOperator rollbackFinder,
+      TimerMoves moves,
+      OwnerSearches searches) {
+    ownership = searches.getOwnership();
+    movedCancellations =
+        new MovedCancellations(context, queues, store, moves, searches, this::cancelTimers);
     this.context = context;
     this.queues = queues;
     this.store = store;
@@ -48,13 +66,18 @@ final class CancellationHandler {
 
   void registerHandlers(Dispatcher dispatcher) {
     dispatcher.registerRequestHandler(
-        FrameType.CANCEL_TIMERS, this::decodeRequest, this::handleRequest);
+        FrameType.CANCEL_TIMERS, CancelTimersRequest::decode, this::handleRequest);
+    dispatcher.deferWhileFrozen(FrameType.CANCEL_TIMERS);
     dispatcher.registerCommandHandler(CommandType.CANCEL_TIMERS, this::applyCommand);
+    dispatcher.registerCommandHandler(CommandType.CANCEL_OWNED_TIMERS, this::applyIfOwned);
+  }
+
+  void onLeadershipLost() {
+    responders.clear();
   }
 
   /** Replaces the record ids by log positions. */
-  private CancelTimersRequest decodeRequest(ByteBuf source) {
-    CancelTimersRequest request = CancelTimersRequest.decode(source);
+  private CancelTimersRequest toPositions(CancelTimersRequest request, NamePatterns topics) {
     return new CancelTimersRequest(
         request.timers().stream()
             .map(
@@ -62,10 +85,44 @@ final class CancellationHandler {
                     new CancelTimersRequest.Timer(
                         context.recordIds().toPosition(timer.position()), timer.deliverAtMs()))
             .toList(),
-        request.topics());
+        topics);
   }
 
   private void handleRequest(Request request, CancelTimersRequest cancellation) {
+    CancelTimersRequest local =
+        toPositions(
+            cancellation,
+            request
+                .connection()
+                .getPrincipal()
+                .selectScope(Privilege.PRODUCE, cancellation.topics()));
+    if (local.timers().isEmpty()) {
+      request.sendResponse(new CancelTimersResponse(List.of()));
+    } else if (local.timers().stream()
+        .noneMatch(timer -> ownership.mayHaveMoved(timer.position()))) {
+      cancelTimers(
+          request,
+          local,
+          ownership.getVersion(),
+          results -> request.sendResponse(new CancelTimersResponse(results)));
+    } else if (context.proposer().checkLeadership(request)) {
+      movedCancellations.forwardRequest(
+          request,
+          new OwnerRequest(
+              context.groupId(),
+              cancellation.timers().stream()
+                  .map(timer -> new OwnerRequest.Item(timer.position(), timer.deliverAtMs()))
+                  .toList(),
+              cancellation.topics()));
+    }
+  }
+
+  /** See {@link MovedCancellations.LocalCanceller}. */
+  private void cancelTimers(
+      Request request,
+      CancelTimersRequest cancellation,
+      long ownershipVersion,
+      Consumer<List<ErrorCode>> responder) {
     if (unansweredTimerCount >= MAX_UNANSWERED_TIMERS) {
       throw new PomeloException(
           ErrorCode.OVERLOADED,
@@ -73,21 +130,38 @@ final class CancellationHandler {
               + " cancellations of past timers await their outcome; the limit is "
               + MAX_UNANSWERED_TIMERS);
     }
-    NamePatterns topics =
-        request.connection().getPrincipal().selectScope(Privilege.PRODUCE, cancellation.topics());
-    if (cancellation.timers().isEmpty()) {
-      request.sendResponse(new CancelTimersResponse(List.of()));
-    } else if (topics.matchesAllNames()) {
-      context
-          .proposer()
-          .proposeRequest(
-              request, CommandType.CANCEL_TIMERS, new CancelTimersRequest(cancellation.timers()));
+    Consumer<CancelTimersRequest> proposer =
+        permitted -> proposeCommand(request, permitted, ownershipVersion, responder);
+    if (cancellation.topics().matchesAllNames()) {
+      proposer.accept(new CancelTimersRequest(cancellation.timers()));
     } else if (context.proposer().checkLeadership(request)) {
-      proposeFilteredRequest(request, new CancelTimersRequest(cancellation.timers(), topics));
+      filterRequest(request, cancellation, proposer);
     }
   }
 
-  private void proposeFilteredRequest(Request request, CancelTimersRequest cancellation) {
+  private void proposeCommand(
+      Request request,
+      CancelTimersRequest cancellation,
+      long ownershipVersion,
+      Consumer<List<ErrorCode>> responder) {
+    if (!context.proposer().checkLeadership(request)) {
+      return;
+    }
+    if (context.log().getFormatVersion() < FormatVersion.V4) {
+      context.proposer().proposeRequest(request, CommandType.CANCEL_TIMERS, cancellation);
+    } else {
+      context
+          .proposer()
+          .proposeRequest(
+              request,
+              CommandType.CANCEL_OWNED_TIMERS,
+              target -> cancellation.encode(target.writeLong(ownershipVersion)));
+    }
+    responders.put(request, responder);
+  }
+
+  private void filterRequest(
+      Request request, CancelTimersRequest cancellation, Consumer<CancelTimersRequest> proposer) {
     unansweredTimerCount += cancellation.timers().size();
     new CancellationFilter(
             context,
@@ -96,16 +170,27 @@ final class CancellationHandler {
             result -> {
               unansweredTimerCount -= cancellation.timers().size();
               result.ifPresentOrElse(
-                  filtered ->
-                      context
-                          .proposer()
-                          .proposeRequest(request, CommandType.CANCEL_TIMERS, filtered),
+                  filtered -> request.runOrRefuse(() -> proposer.accept(filtered)),
                   () ->
                       request.sendError(
                           ErrorCode.STORAGE_FAILURE,
                           "cannot read the record of a timer to check its topic"));
             })
         .startReads();
+  }
+
+  /** A cancellation names no queue, so it must not be applied while any shard may be leaving. */
+  private boolean applyIfOwned(Command command) {
+    if (!store.hasCapacity()) {
+      return false;
+    }
+    if (command.body().readLong() == ownership.getVersion()
+        && !context.dispatcher().getFreeze().isFrozen()) {
+      return applyCommand(command);
+    }
+    responders.remove(command.request());
+    command.sendError(ErrorCode.METADATA_STALE, "a shard was frozen or moved during the request");
+    return true;
   }
 
   private boolean applyCommand(Command command) {
@@ -122,7 +207,10 @@ final class CancellationHandler {
     }
     Request request = command.request();
     if (request != null) {
-      resolveOutcomes(command, timers, new PendingResponse(request, timers.size()));
+      resolveOutcomes(
+          command,
+          timers,
+          new PendingResponse(Objects.requireNonNull(responders.remove(request)), timers.size()));
     }
     return true;
   }
@@ -161,12 +249,12 @@ final class CancellationHandler {
 
   /** Outcomes follow from committed state, so they stay valid if leadership is lost meanwhile. */
   private final class PendingResponse {
-    private final Request request;
+    private final Consumer<List<ErrorCode>> responder;
     private final ErrorCode[] results;
     private int resultCount;
 
-    PendingResponse(Request request, int timerCount) {
-      this.request = request;
+    PendingResponse(Consumer<List<ErrorCode>> responder, int timerCount) {
+      this.responder = responder;
       results = new ErrorCode[timerCount];
       unansweredTimerCount += timerCount;
     }
@@ -186,7 +274,7 @@ final class CancellationHandler {
       results[index] = result;
       if (++resultCount == results.length) {
         unansweredTimerCount -= results.length;
-        request.sendResponse(new CancelTimersResponse(List.of(results)));
+        responder.accept(List.of(results));
       }
     }
   }

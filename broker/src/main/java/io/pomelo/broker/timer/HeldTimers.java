@@ -35,6 +35,15 @@ final class HeldTimers {
     return statesByPosition.containsKey(position);
   }
 
+  boolean isCancelled(long position) {
+    return statesByPosition.get(position) == CANCELLED;
+  }
+
+  /** Returns the positions in ascending order. */
+  long[] listPositions() {
+    return statesByPosition.listSortedKeys();
+  }
+
   /** Cancels a timer that is held. */
   void cancelTimer(long position) {
     statesByPosition.put(position, CANCELLED);

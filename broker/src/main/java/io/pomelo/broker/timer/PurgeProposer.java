@@ -3,6 +3,7 @@ package io.pomelo.broker.timer;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.shard.ShardOwnership;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.storage.schedule.ClearCommand;
@@ -19,11 +20,16 @@ final class PurgeProposer {
   private final QueueTable queues;
   private final TimerCensus census;
   private final OrphanSweep sweep;
+  private final ShardOwnership ownership;
   private long countedVersion;
+  private long countedOwnershipVersion;
   private long nextMetadataCheckMs = Long.MIN_VALUE;
   private boolean hasUnappliedStep;
 
-  PurgeProposer(BrokerContext context, QueueTable queues, ScheduleStore store) {
+  PurgeProposer(
+      BrokerContext context, QueueTable queues, ScheduleStore store, ShardOwnership ownership) {
+    this.ownership = ownership;
+    countedOwnershipVersion = ownership.getVersion();
     this.context = context;
     this.queues = queues;
     census = store.startCensus();
@@ -33,12 +39,15 @@ final class PurgeProposer {
   }
 
   void proposeDueCommands(long monotonicMs) {
+    if (countedOwnershipVersion != ownership.getVersion()) {
+      countedOwnershipVersion = ownership.getVersion();
+      requireCensus(monotonicMs);
+    }
     if (monotonicMs >= nextMetadataCheckMs && countedVersion != queues.getMetadata().getVersion()) {
       nextMetadataCheckMs = monotonicMs + METADATA_CHECK_INTERVAL_MS;
       MetadataUpdate changes = queues.getMetadata().getUpdateSince(countedVersion);
-      if (changes.isFullImage() || !changes.tombstones().isEmpty()) {
-        census.countAllBuckets();
-        sweep.schedulePass(monotonicMs);
+      if (changes.isFullImage() || !changes.tombstones().isEmpty() || changes.shards() != null) {
+        requireCensus(monotonicMs);
       }
       countedVersion = queues.getMetadata().getVersion();
     }
@@ -59,6 +68,12 @@ final class PurgeProposer {
       context.proposer().proposeCommand(CommandType.PURGE_TIMERS, step);
       hasUnappliedStep = true;
     }
+  }
+
+  /** A deletion, a handover or the end of an import may have left timers without their queue. */
+  private void requireCensus(long monotonicMs) {
+    census.countAllBuckets();
+    sweep.schedulePass(monotonicMs);
   }
 
   void onStepApplied() {

@@ -40,6 +40,7 @@ final class TimerProposer {
   private final BrokerContext context;
   private final ScheduleStore store;
   private final HeldTimers heldTimers;
+  private final TimerMoves moves;
   private long lastFireMs;
   private long lastSplitMs;
   private long unappliedTimerCount;
@@ -55,7 +56,12 @@ final class TimerProposer {
   private long caughtUpMs;
 
   TimerProposer(
-      BrokerContext context, ScheduleStore store, HeldTimers heldTimers, long monotonicMs) {
+      BrokerContext context,
+      ScheduleStore store,
+      HeldTimers heldTimers,
+      TimerMoves moves,
+      long monotonicMs) {
+    this.moves = moves;
     this.heldTimers = heldTimers;
     this.context = context;
     this.store = store;
@@ -68,7 +74,9 @@ final class TimerProposer {
   void proposeDueCommands(long monotonicMs) {
     long majorityTimeMs = context.log().getMajorityWallTimeMs();
     if (majorityTimeMs != Long.MIN_VALUE) {
-      proposeFire(monotonicMs, majorityTimeMs);
+      if (!moves.isFiringPaused(monotonicMs)) {
+        proposeFire(monotonicMs, moves.limitFiringTime(majorityTimeMs));
+      }
       proposeSplit(monotonicMs, majorityTimeMs);
     }
     if (!isBurst) {
@@ -148,7 +156,8 @@ final class TimerProposer {
     if (hasUnappliedSplit || startMs == Long.MAX_VALUE) {
       return;
     }
-    if (isUrgent || monotonicMs - lastSplitMs >= SPLIT_INTERVAL_MS) {
+    boolean isPostponed = moves.isRewritingPaused(monotonicMs) && !store.isSplitting(startMs);
+    if (isUrgent || (!isPostponed && monotonicMs - lastSplitMs >= SPLIT_INTERVAL_MS)) {
       context.proposer().proposeCommand(CommandType.SPLIT_BUCKET, new SplitCommand(startMs));
       hasUnappliedSplit = true;
       lastSplitMs = monotonicMs;

@@ -5,6 +5,8 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.shard.OwnerSearches;
+import io.pomelo.broker.shard.ShardOwnership;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.inspection.TimerCount;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -42,6 +44,10 @@ public final class TimerService implements BrokerComponent {
   private final TimerBodyStore bodies;
   private final TimerRoutingHashes routingHashes;
   private final HeldTimers heldTimers;
+  private final ShardOwnership ownership;
+  private final TimerMoves moves;
+  private final CancellationHandler cancellations;
+  private final TimerSink firingSink = new FiringSink();
   private final HistoryWeights historyWeights = new HistoryWeights();
   private long nextReadMs = Long.MIN_VALUE;
   private long firedAsLeaderCount;
@@ -57,7 +63,8 @@ public final class TimerService implements BrokerComponent {
       Checkpoint checkpoint,
       QueueTable queueTable,
       TimerBodyStore bodies,
-      LongUnaryOperator rollbackFinder)
+      LongUnaryOperator rollbackFinder,
+      OwnerSearches searches)
       throws IOException {
     this.context = context;
     this.queueTable = queueTable;
@@ -65,21 +72,27 @@ public final class TimerService implements BrokerComponent {
     store =
         ScheduleStore.open(
             new QueueStoreContext(context.fileSystem(), context.executors(), context.directory()),
-            new ScheduleContext(
-                context.log()::getFormatVersion,
-                (queueId, position, _, _) -> queueTable.findTopic(queueId, position) != null),
+            new ScheduleContext(context.log()::getFormatVersion, new PresentQueues(queueTable)),
             context.options().getTimerMemoryBytes(),
             context.options().getTimerBucketBytes(),
             checkpoint,
             bodies);
     routingHashes = new TimerRoutingHashes(context, queueTable, store);
     heldTimers = new HeldTimers(checkpoint);
-    new CancellationHandler(context, queueTable, store, heldTimers, rollbackFinder)
-        .registerHandlers(context.dispatcher());
+    ownership = searches.getOwnership();
+    moves = new TimerMoves(context, checkpoint, store, heldTimers, ownership);
+    cancellations =
+        new CancellationHandler(
+            context, queueTable, store, heldTimers, rollbackFinder, moves, searches);
+    cancellations.registerHandlers(context.dispatcher());
     context.dispatcher().registerCommandHandler(CommandType.FIRE_TIMERS, this::applyFire);
     context.dispatcher().registerCommandHandler(CommandType.SPLIT_BUCKET, this::applySplit);
     context.dispatcher().registerCommandHandler(CommandType.PURGE_TIMERS, this::applyPurge);
     context.dispatcher().registerCommandHandler(CommandType.CLEAR_BUCKETS, this::applyClear);
+  }
+
+  public TimerMoves getMoves() {
+    return moves;
   }
 
   /** Returns false while a command that schedules timers must wait for schedule queue writes. */
@@ -141,6 +154,7 @@ public final class TimerService implements BrokerComponent {
         checksum,
         tagHash,
         keyHash);
+    moves.addHeldAlias(deliverAtMs, position);
     boolean wasCancelledWhileHeld = heldTimers.removeTimer(position);
     if (wasCancelledWhileHeld) {
       // The bucket records both events, so that a repeated cancellation gets the same outcome.
@@ -228,7 +242,8 @@ public final class TimerService implements BrokerComponent {
     if (timerProposer != null) {
       timerProposer.proposeDueCommands(monotonicMs);
     }
-    if (purgeProposer != null) {
+    moves.getCancellations().proposeResolutions();
+    if (purgeProposer != null && !moves.isRewritingPaused(monotonicMs)) {
       purgeProposer.proposeDueCommands(monotonicMs);
     }
   }
@@ -253,20 +268,24 @@ public final class TimerService implements BrokerComponent {
 
   @Override
   public void onLeadershipGained() {
-    timerProposer = new TimerProposer(context, store, heldTimers, readMonotonicMs());
-    purgeProposer = new PurgeProposer(context, queueTable, store);
+    timerProposer = new TimerProposer(context, store, heldTimers, moves, readMonotonicMs());
+    purgeProposer = new PurgeProposer(context, queueTable, store, ownership);
+    moves.getCancellations().onLeadershipGained();
   }
 
   @Override
   public void onLeadershipLost() {
     timerProposer = null;
     purgeProposer = null;
+    moves.getCancellations().onLeadershipLost();
+    cancellations.onLeadershipLost();
   }
 
   @Override
   public void captureCheckpoint(CheckpointBuilder builder) {
     store.captureCheckpoint(builder);
     heldTimers.captureCheckpoint(builder);
+    moves.captureCheckpoint(builder);
   }
 
   @Override
@@ -277,10 +296,13 @@ public final class TimerService implements BrokerComponent {
   private boolean applyFire(Command command) {
     FireCommand fire = FireCommand.decode(command.body().duplicate());
     long pendingCount = store.getPendingCount();
-    if (!queueTable.hasCapacity()
-        || !store.hasCapacity()
-        || !routingHashes.tryLoadHashes(fire)
-        || !store.tryFireTimers(fire.throughMs(), fire.maxCount(), this::publishTimer)) {
+    // The leader fires nothing during a freeze, and no timer of the frozen shard may fire.
+    FireCommand limited = new FireCommand(moves.limitFiringTime(fire.throughMs()), fire.maxCount());
+    if (!context.dispatcher().getFreeze().isFrozen()
+        && (!queueTable.hasCapacity()
+            || !store.hasCapacity()
+            || !routingHashes.tryLoadHashes(limited)
+            || !store.tryFireTimers(limited.throughMs(), limited.maxCount(), firingSink))) {
       return false;
     }
     routingHashes.clearHashes();
@@ -340,5 +362,18 @@ public final class TimerService implements BrokerComponent {
 
   private long readMonotonicMs() {
     return context.clock().getMonotonicMs();
+  }
+
+  private final class FiringSink implements TimerSink {
+    @Override
+    public boolean acceptTimer(int queueId, long position, long dueMs) {
+      return moves.acceptTimer(queueId, position, dueMs);
+    }
+
+    @Override
+    public void publishMessage(
+        int queueId, long position, int size, int checksum, int tagHash, long keyHash) {
+      publishTimer(queueId, position, size, checksum, tagHash, keyHash);
+    }
   }
 }

@@ -2,13 +2,20 @@ package io.pomelo.broker.transaction;
 
 import static io.pomelo.broker.transaction.RowPool.NO_ROW;
 
+import io.pomelo.broker.core.GroupRequests;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
+import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
+import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
+import io.pomelo.protocol.transaction.TransactionDescription;
+import io.pomelo.protocol.transaction.TransactionList;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,6 +26,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.collections.LongHashSet;
@@ -47,7 +55,10 @@ final class CheckSender {
   private static final int MAX_READS_IN_FLIGHT = 4;
   private static final int MAX_GROUPS_PER_CONNECTION = 1024;
 
-  private record Grant(int credits, long timeNanos) {}
+  /** A relayed check that is lost is repeated like any other. */
+  private static final long RELAY_TIMEOUT_MS = 1000;
+
+  private record Grant(int credits, long timeNanos, boolean readsOrigins) {}
 
   /** A producer group's due transactions, and its members that have credits, in a stable order. */
   private static final class ProducerGroup {
@@ -57,6 +68,7 @@ final class CheckSender {
   }
 
   private final Clock clock;
+  private final GroupRequests peers;
   private final OpenTransactions transactions;
   private final TransactionDescriber describer;
   private final CheckSchedule schedule;
@@ -76,8 +88,13 @@ final class CheckSender {
   private long nextAlertNanos;
   private int readsInFlight;
 
-  CheckSender(Clock clock, OpenTransactions transactions, TransactionDescriber describer) {
+  CheckSender(
+      Clock clock,
+      GroupRequests peers,
+      OpenTransactions transactions,
+      TransactionDescriber describer) {
     this.clock = clock;
+    this.peers = peers;
     this.transactions = transactions;
     this.describer = describer;
     schedule = new CheckSchedule(transactions);
@@ -94,21 +111,52 @@ final class CheckSender {
     }
   }
 
+  /** The cursor may have passed an imported transaction, which is not the newest. */
+  void onTransactionImported(int transaction) {
+    schedule.scheduleFirstCheck(transaction, clock.getMonotonicNanos(), getAgeMs(transaction));
+  }
+
   void onSessionDisconnected(long sessionId) {
     closedSessionIds.add(sessionId);
   }
 
   void onConnectionClosed(ClientConnection connection) {
-    List.copyOf(getGroupNames(connection)).forEach(name -> setCredits(name, connection, 0));
+    List.copyOf(getGroupNames(connection))
+        .forEach(name -> setCredits(new GrantCheckCreditsRequest(name, 0), connection));
     groupNamesByConnection.remove(connection);
   }
 
-  void setCredits(String groupName, ClientConnection connection, int credits) {
-    setCredits(groupName, connection, credits, clock.getMonotonicNanos());
+  void setCredits(GrantCheckCreditsRequest grant, ClientConnection connection) {
+    setCredits(
+        grant.producerGroup(),
+        connection,
+        new Grant(grant.credits(), clock.getMonotonicNanos(), grant.readsOrigins()));
   }
 
-  private void setCredits(
-      String groupName, ClientConnection connection, int credits, long grantNanos) {
+  /**
+   * Pushes checks of transactions that were prepared here, on behalf of the group that has them
+   * now.
+   */
+  void pushRelayedChecks(TransactionList checks) {
+    for (TransactionDescription check : checks.transactions()) {
+      ProducerGroup group = groups.get(check.producerGroup());
+      List<ClientConnection> members =
+          group == null
+              ? List.of()
+              : group.credits.keySet().stream()
+                  .filter(
+                      member ->
+                          member.isWritable() && mayCheck(member.getPrincipal(), check.topic()))
+                  .toList();
+      if (!members.isEmpty()) {
+        pushChecks(
+            members.get(check.checkCount() % members.size()), new TransactionList(List.of(check)));
+      }
+    }
+  }
+
+  private void setCredits(String groupName, ClientConnection connection, Grant grant) {
+    int credits = grant.credits();
     Set<String> groupNames = getGroupNames(connection);
     if (credits > 0 && !groupNames.contains(groupName)) {
       Limits.checkLimit(
@@ -123,8 +171,8 @@ final class CheckSender {
       group.credits.remove(connection);
     } else {
       groupNames.add(groupName);
-      group.credits.put(connection, new Grant(credits, grantNanos));
-      group.lastGrantNanos = Math.max(group.lastGrantNanos, grantNanos);
+      group.credits.put(connection, grant);
+      group.lastGrantNanos = Math.max(group.lastGrantNanos, grant.timeNanos());
     }
     updateGroup(groupName, group);
   }
@@ -221,20 +269,53 @@ final class CheckSender {
     }
     // Otherwise each poll would offer the member the same checks again.
     int remainingCredits = hasDeniedCheck && batch.getSize() == 0 ? 0 : credits - batch.getSize();
-    setCredits(groupName, connection, remainingCredits, grant.timeNanos());
+    setCredits(
+        groupName,
+        connection,
+        new Grant(remainingCredits, grant.timeNanos(), grant.readsOrigins()));
     if (batch.getSize() > 0) {
       readsInFlight++;
       batch.readChecks(
           checks -> {
             readsInFlight--;
-            connection.send(
-                Frames.encodeFrame(
-                    connection.getAllocator(),
-                    FrameType.CHECK_TRANSACTIONS,
-                    Frames.NO_REQUEST_ID,
-                    checks));
+            pushChecks(connection, grant.readsOrigins() ? checks : relayImportedChecks(checks));
           });
     }
+  }
+
+  /**
+   * Returns the checks of the transactions that were prepared here. A 0.3.0 client takes an id's
+   * group from the connection, so another one must come from its first group: under a new id, the
+   * checker would roll it back.
+   */
+  private TransactionList relayImportedChecks(TransactionList checks) {
+    List<TransactionDescription> ownChecks = new ArrayList<>();
+    Map<Integer, List<TransactionDescription>> checksByGroupId = new TreeMap<>();
+    for (TransactionDescription check : checks.transactions()) {
+      GlobalRecordId origin = checks.origins().get(check.position());
+      if (origin == null) {
+        ownChecks.add(check);
+      } else {
+        checksByGroupId
+            .computeIfAbsent(origin.groupId(), _ -> new ArrayList<>())
+            .add(check.withPosition(origin.recordId()));
+      }
+    }
+    checksByGroupId.forEach(
+        (groupId, relayed) ->
+            peers.sendToLeader(
+                groupId,
+                FrameType.RELAY_CHECKS,
+                new TransactionList(relayed),
+                RELAY_TIMEOUT_MS,
+                NodeRequestSender.IGNORE_OUTCOME));
+    return new TransactionList(ownChecks);
+  }
+
+  private static void pushChecks(ClientConnection connection, TransactionList checks) {
+    connection.send(
+        Frames.encodeFrame(
+            connection.getAllocator(), FrameType.CHECK_TRANSACTIONS, Frames.NO_REQUEST_ID, checks));
   }
 
   /** Skips a bounded number of decided transactions, and returns NO_ROW if it finds no open one. */
@@ -254,10 +335,11 @@ final class CheckSender {
    * answered.
    */
   private boolean mayCheck(Principal principal, int transaction) {
-    if (principal.isTrusted()) {
-      return true;
-    }
-    String topic = describer.getTopicName(transactions.getFirstMessage(transaction));
+    return principal.isTrusted()
+        || mayCheck(principal, describer.getTopicName(transactions.getFirstMessage(transaction)));
+  }
+
+  private static boolean mayCheck(Principal principal, String topic) {
     return topic.isEmpty() || principal.isPermitted(Privilege.PRODUCE, topic);
   }
 

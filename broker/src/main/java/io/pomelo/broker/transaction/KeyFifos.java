@@ -11,6 +11,7 @@ import io.pomelo.protocol.Wire;
 import io.pomelo.storage.ShardedLongMap;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayQueue;
 
@@ -123,6 +124,29 @@ final class KeyFifos implements Encodable {
   void appendCommittedMessage(int message) {
     reorderedPositions.add(messages.getPosition(message));
     appendMessage(message);
+  }
+
+  /** Appends the next message of another group's FIFO, whose head may be decided. */
+  void appendImportedMessage(int message) {
+    int fifo = findFifo(getOrderKey(message));
+    if (fifo == NO_ROW && messages.getState(message) != State.UNDECIDED) {
+      releasableKeys.addLong(getOrderKey(message));
+    }
+    int tail = fifo == NO_ROW ? NO_ROW : fifos.getInt(fifo, TAIL);
+    if (tail != NO_ROW && isBehindNewerRecord(fifo, tail, message)) {
+      appendCommittedMessage(message);
+    } else {
+      appendMessage(message);
+    }
+  }
+
+  private boolean isBehindNewerRecord(int fifo, int tail, int message) {
+    if (!reorderedPositions.contains(messages.getPosition(tail))) {
+      return messages.getPosition(tail) > messages.getPosition(message);
+    }
+    return IntStream.iterate(
+            fifos.getInt(fifo, HEAD), row -> row != NO_ROW, messages::getNextInFifo)
+        .anyMatch(row -> messages.getPosition(row) > messages.getPosition(message));
   }
 
   /** Records the decision of a half message that is in a FIFO. */

@@ -8,6 +8,7 @@ import io.pomelo.protocol.Wire;
 import io.pomelo.storage.ShardedLongMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 
 /** The undecided transactions, in log order. A transaction is a row number. */
@@ -71,14 +72,36 @@ final class OpenTransactions implements Encodable {
 
   /** Adds a transaction that is newer than all others; its messages are linked from the first. */
   int addTransaction(int firstMessage, long sessionId, String producerGroup, long preparedAtMs) {
+    return linkTransaction(firstMessage, sessionId, producerGroup, preparedAtMs, newest, NO_ROW);
+  }
+
+  /** Adds a transaction at its index in log order. {@code later} is a newer one, or NO_ROW. */
+  int insertTransaction(
+      int firstMessage, long sessionId, String producerGroup, long preparedAtMs, int later) {
+    int next = later;
+    int previous = later == NO_ROW ? newest : rows.getInt(later, PREVIOUS);
+    while (previous != NO_ROW && getPosition(previous) > messages.getPosition(firstMessage)) {
+      next = previous;
+      previous = rows.getInt(previous, PREVIOUS);
+    }
+    return linkTransaction(firstMessage, sessionId, producerGroup, preparedAtMs, previous, next);
+  }
+
+  private int linkTransaction(
+      int firstMessage,
+      long sessionId,
+      String producerGroup,
+      long preparedAtMs,
+      int previous,
+      int next) {
     int transaction = rows.allocateRow();
     rows.set(transaction, FIRST_MESSAGE, firstMessage);
     rows.set(transaction, SESSION_ID, sessionId);
     rows.set(transaction, PREPARED_AT, preparedAtMs);
     rows.set(transaction, CHECK_COUNT, 0);
     rows.set(transaction, PRODUCER_GROUP, producerGroups.acquireId(producerGroup));
-    linkRows(newest, transaction);
-    linkRows(transaction, NO_ROW);
+    linkRows(previous, transaction);
+    linkRows(transaction, next);
     rowsByPosition.put(getPosition(transaction), transaction);
     return transaction;
   }
@@ -122,6 +145,10 @@ final class OpenTransactions implements Encodable {
 
   void closeCursors() {
     cursors.clear();
+  }
+
+  IntStream streamTransactions() {
+    return IntStream.iterate(oldest, transaction -> transaction != NO_ROW, this::getNext);
   }
 
   int getOldest() {

@@ -3,7 +3,9 @@ package io.pomelo.broker.transaction;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.shard.ImportedIds;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.transaction.TransactionDescription;
 import io.pomelo.protocol.transaction.TransactionList;
@@ -12,6 +14,7 @@ import io.pomelo.storage.log.RecordReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -30,13 +33,16 @@ final class TransactionDescriber {
   private final QueueTable queues;
   private final OpenTransactions transactions;
   private final HeldMessages messages;
+  private final ImportedIds importedIds;
 
   TransactionDescriber(
       RecordReader recordReader,
       RecordIds recordIds,
       QueueTable queues,
       OpenTransactions transactions,
-      HeldMessages messages) {
+      HeldMessages messages,
+      ImportedIds importedIds) {
+    this.importedIds = importedIds;
     this.recordReader = recordReader;
     this.recordIds = recordIds;
     this.queues = queues;
@@ -65,6 +71,7 @@ final class TransactionDescriber {
     private final int[] sizes = new int[MAX_BATCH_SIZE];
     private final int[] checksums = new int[MAX_BATCH_SIZE];
     private final List<Long> unreadablePositions = new ArrayList<>();
+    private final Map<Long, GlobalRecordId> origins = new LinkedHashMap<>();
     private int byteCount;
 
     int getSize() {
@@ -82,6 +89,10 @@ final class TransactionDescriber {
     /** Describes a transaction by the topic and key of {@code message}, which is one of its own. */
     void addTransaction(int transaction, int message, int waitingCount) {
       long id = recordIds.toId(transactions.getPosition(transaction));
+      GlobalRecordId origin = importedIds.findId(transactions.getPosition(transaction));
+      if (origin != null) {
+        origins.put(id, origin);
+      }
       positions[getSize()] = messages.getPosition(message);
       sizes[getSize()] = messages.getSize(message);
       checksums[getSize()] = messages.getChecksum(message);
@@ -125,7 +136,7 @@ final class TransactionDescriber {
         List<TransactionDescription> descriptions,
         Consumer<TransactionList> callback) {
       if (count == 0) {
-        callback.accept(new TransactionList(descriptions, unreadablePositions, Map.of()));
+        callback.accept(new TransactionList(descriptions, unreadablePositions, origins));
         return;
       }
       int end = start + count;

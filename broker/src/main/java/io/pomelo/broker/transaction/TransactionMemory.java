@@ -155,6 +155,31 @@ final class TransactionMemory {
   /** Counts a decided message; {@code sign} is 1 when it starts to wait and -1 when it stops. */
   void countWaitingMessage(int message, int sign) {
     memoryAccounting.addBytes(MemoryUse.WAITING_MESSAGES, (long) sign * MESSAGE_BYTES);
+    countTopic(message, sign);
+  }
+
+  /** Counts the waiting messages by topic again, after queues of surviving topics are gone. */
+  void recountTopics() {
+    waitingCountsByTopicId.clear();
+    streamWaitingMessages().forEach(message -> countTopic(message, 1));
+  }
+
+  /** Throws LIMIT_EXCEEDED unless {@code state} fits. */
+  void checkImport(HeldState state) {
+    long waitingCount =
+        state.fifoEntries().stream().filter(HeldState.FifoEntry::isDeliverable).count();
+    memoryAccounting.checkGrowth(MemoryUse.WAITING_MESSAGES, MESSAGE_BYTES * waitingCount);
+    memoryAccounting.checkGrowth(
+        MemoryUse.TRANSACTIONS,
+        state.transactions().stream()
+            .mapToLong(
+                transaction ->
+                    TRANSACTION_BYTES
+                        + (long) (MESSAGE_BYTES + FIFO_BYTES) * transaction.messages().size())
+            .sum());
+  }
+
+  private void countTopic(int message, int sign) {
     TopicMetadata topic =
         queues.findTopic(messages.getQueueId(message), messages.getPosition(message));
     if (topic != null) {
@@ -177,8 +202,7 @@ final class TransactionMemory {
   }
 
   private IntStream streamTransactions() {
-    return IntStream.iterate(
-        transactions.getOldest(), transaction -> transaction != NO_ROW, transactions::getNext);
+    return transactions.streamTransactions();
   }
 
   private IntStream streamWaitingMessages() {

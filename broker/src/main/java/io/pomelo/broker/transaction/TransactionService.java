@@ -11,6 +11,8 @@ import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.queue.OrderKey;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.shard.ImportedIds;
+import io.pomelo.broker.shard.OwnerSearches;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.HeldMessages.State;
 import io.pomelo.protocol.Encodable;
@@ -31,9 +33,9 @@ import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.security.NamePatterns;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.protocol.transaction.DecideTransactionsRequest;
-import io.pomelo.protocol.transaction.DecideTransactionsResponse;
 import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
 import io.pomelo.protocol.transaction.ListTransactionsRequest;
+import io.pomelo.protocol.transaction.TransactionList;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
@@ -69,6 +71,8 @@ public final class TransactionService implements BrokerComponent {
   private final DecisionHistory history = new DecisionHistory();
   private final TransactionMemory memory;
   private final TransactionDescriber describer;
+  private final TransactionMoves moves;
+  private final MovedDecisions movedDecisions;
   private final SealedQueueHolds sealedQueueHolds;
 
   // Leader state.
@@ -81,7 +85,9 @@ public final class TransactionService implements BrokerComponent {
       Checkpoint checkpoint,
       QueueTable queues,
       TimerService timers,
-      AgeCorrection ageCorrection) {
+      AgeCorrection ageCorrection,
+      OwnerSearches searches) {
+    ImportedIds importedIds = searches.getOwnership().getImportedIds();
     this.context = context;
     this.ageCorrection = ageCorrection;
     this.queues = queues;
@@ -90,13 +96,31 @@ public final class TransactionService implements BrokerComponent {
     sealedQueueHolds = new SealedQueueHolds(queues, messages);
     describer =
         new TransactionDescriber(
-            context.recordReader(), context.recordIds(), queues, transactions, messages);
+            context.recordReader(),
+            context.recordIds(),
+            queues,
+            transactions,
+            messages,
+            importedIds);
     ByteBuf openSection = checkpoint.getSection(OPEN_SECTION);
     if (openSection != null) {
       fifos.restore(openSection, transactions.restore(openSection));
       history.restore(Objects.requireNonNull(checkpoint.getSection(HISTORY_SECTION)));
     }
     memory = new TransactionMemory(context.memory(), queues, messages, transactions);
+    moves =
+        new TransactionMoves(
+            context,
+            checkpoint,
+            queues,
+            timers.getMoves(),
+            importedIds,
+            messages,
+            transactions,
+            fifos,
+            memory,
+            new MoveHost());
+    movedDecisions = new MovedDecisions(context, searches, this::tryDecide);
     queues.addDeletionListener(topic -> memory.removeTopic(topic.topicId()));
 
     HalfMessageRelocator relocator =
@@ -112,6 +136,9 @@ public final class TransactionService implements BrokerComponent {
         FrameType.GRANT_CHECK_CREDITS, GrantCheckCreditsRequest::decode, this::handleGrantCredits);
     dispatcher.registerLeaderHandler(
         FrameType.LIST_TRANSACTIONS, ListTransactionsRequest::decode, this::handleList);
+    dispatcher.deferWhileFrozen(FrameType.DECIDE_TRANSACTIONS);
+    dispatcher.registerLeaderHandler(
+        FrameType.RELAY_CHECKS, TransactionList::decode, this::handleRelayedChecks);
     dispatcher.registerCommandHandler(CommandType.DECIDE_TRANSACTIONS, this::applyDecisions);
     dispatcher.registerCommandHandler(CommandType.RELEASE_MESSAGES, _ -> applyRelease());
   }
@@ -230,6 +257,10 @@ public final class TransactionService implements BrokerComponent {
     return sealedQueueHolds;
   }
 
+  public TransactionMoves getMoves() {
+    return moves;
+  }
+
   public int getOpenCount() {
     return transactions.getCount();
   }
@@ -248,13 +279,14 @@ public final class TransactionService implements BrokerComponent {
     }
     int oldest = transactions.getOldest();
     return Math.min(
-        fifos.getLowestReorderedPosition(),
+        Math.min(fifos.getLowestReorderedPosition(), moves.getLowestStagedPosition()),
         oldest == NO_ROW ? Long.MAX_VALUE : transactions.getPosition(oldest));
   }
 
   /** Returns a scan of all half messages, and of the messages that wait behind them. */
   public ReferenceScan scanReferences() {
-    return messages.scanReferences();
+    return ReferenceScan.concatenateScans(
+        List.of(moves::scanStagedReferences, messages::scanReferences));
   }
 
   @Override
@@ -264,6 +296,9 @@ public final class TransactionService implements BrokerComponent {
     }
     if (checker.poll()) {
       context.requestPoll();
+    }
+    if (context.dispatcher().getFreeze().isActive()) {
+      return;
     }
     List<DecideTransactionsRequest.Decision> rollbacks = timeoutScan.findRollbacks();
     if (!rollbacks.isEmpty()) {
@@ -292,7 +327,7 @@ public final class TransactionService implements BrokerComponent {
 
   @Override
   public void onLeadershipGained() {
-    checker = new CheckSender(context.clock(), transactions, describer);
+    checker = new CheckSender(context.clock(), context.peers(), transactions, describer);
     timeoutScan = new TimeoutScan(context, queues, transactions, messages, ageCorrection);
     releaseProposed = false;
   }
@@ -336,6 +371,7 @@ public final class TransactionService implements BrokerComponent {
           capturedFifos.encode(target);
         });
     builder.addSnapshotSection(HISTORY_SECTION, history.captureState());
+    moves.captureCheckpoint(builder);
   }
 
   private static boolean isOrdered(ByteBuf buffer, int index) {
@@ -387,8 +423,12 @@ public final class TransactionService implements BrokerComponent {
   }
 
   private void handleGrantCredits(Request request, GrantCheckCreditsRequest grant) {
-    Objects.requireNonNull(checker)
-        .setCredits(grant.producerGroup(), request.connection(), grant.credits());
+    Objects.requireNonNull(checker).setCredits(grant, request.connection());
+    request.sendResponse(Encodable.EMPTY);
+  }
+
+  private void handleRelayedChecks(Request request, TransactionList checks) {
+    Objects.requireNonNull(checker).pushRelayedChecks(checks);
     request.sendResponse(Encodable.EMPTY);
   }
 
@@ -422,11 +462,19 @@ public final class TransactionService implements BrokerComponent {
   }
 
   private boolean applyDecisions(Command command) {
+    DecideTransactionsRequest decide = DecideTransactionsRequest.decode(command.body().duplicate());
+    List<ErrorCode> results = tryDecide(decide);
+    if (results != null && command.request() != null) {
+      movedDecisions.sendResponse(command.request(), decide, results);
+    }
+    return results != null;
+  }
+
+  private @Nullable List<ErrorCode> tryDecide(DecideTransactionsRequest decide) {
     if (!queues.hasCapacity() || !timers.hasCapacity()) {
-      return false;
+      return null;
     }
     List<ErrorCode> results = new ArrayList<>();
-    DecideTransactionsRequest decide = DecideTransactionsRequest.decode(command.body());
     boolean isRestricted = !decide.producerGroups().matchesAllNames();
     for (DecideTransactionsRequest.Decision decision : decide.decisions()) {
       results.add(
@@ -435,8 +483,7 @@ public final class TransactionService implements BrokerComponent {
               : decideTransaction(decision.position(), decision.commit()));
     }
     releaseMessages();
-    command.sendResponse(new DecideTransactionsResponse(results));
-    return true;
+    return results;
   }
 
   private boolean isOfOtherGroup(long position, NamePatterns producerGroups) {
@@ -455,16 +502,22 @@ public final class TransactionService implements BrokerComponent {
           ? ErrorCode.TRANSACTION_CONFLICT
           : ErrorCode.TRANSACTION_NOT_FOUND;
     }
+    history.addDecision(position, commit);
+    // The leader delays decisions during a freeze, so this is rare enough to affect any shard.
+    context.dispatcher().getFreeze().thawShard();
+    endTransaction(transaction, commit);
+    return ErrorCode.NONE;
+  }
+
+  private void endTransaction(int transaction, boolean commit) {
     int message = transactions.getFirstMessage(transaction);
     memory.countTransaction(transaction, -1);
     transactions.removeTransaction(transaction);
-    history.addDecision(position, commit);
     while (message != NO_ROW) {
       int next = messages.getNextInTransaction(message);
       decideMessage(message, commit);
       message = next;
     }
-    return ErrorCode.NONE;
   }
 
   private void decideMessage(int message, boolean commit) {
@@ -531,5 +584,19 @@ public final class TransactionService implements BrokerComponent {
       queues.extendHandover(queueId);
     }
     messages.freeMessage(message);
+  }
+
+  private final class MoveHost implements TransactionMoves.Host {
+    @Override
+    public void dropTransaction(int transaction) {
+      endTransaction(transaction, /* commit= */ false);
+    }
+
+    @Override
+    public void onTransactionImported(int transaction) {
+      if (checker != null) {
+        checker.onTransactionImported(transaction);
+      }
+    }
   }
 }

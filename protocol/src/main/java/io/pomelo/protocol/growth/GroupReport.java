@@ -47,6 +47,18 @@ public record GroupReport(
         source.isReadable() ? Wire.readVarInt(source) : 0);
   }
 
+  public GroupReport withMoves(List<MoveReport> newMoves) {
+    return new GroupReport(
+        groupId,
+        inheritedVersion,
+        finishedQueueIds,
+        waits,
+        memoryBudgetBytes,
+        formatVersion,
+        newMoves,
+        givenUpQueueCount);
+  }
+
   @Override
   public void encode(ByteBuf target) {
     Wire.writeVarInt(target, groupId);

@@ -36,6 +36,18 @@ public record TransactionDescription(
         Wire.readVarInt(source));
   }
 
+  public TransactionDescription withPosition(long newPosition) {
+    return new TransactionDescription(
+        newPosition,
+        producerGroup,
+        topic,
+        key,
+        messageCount,
+        preparedAtMs,
+        checkCount,
+        waitingCount);
+  }
+
   @Override
   public void encode(ByteBuf target) {
     target.writeLong(position);

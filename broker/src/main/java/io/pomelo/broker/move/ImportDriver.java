@@ -1,0 +1,288 @@
+package io.pomelo.broker.move;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.CommandType;
+import io.pomelo.broker.shard.MovingShard;
+import io.pomelo.broker.transaction.TransactionMoves;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.frame.ErrorResponse;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.history.MessagePage;
+import io.pomelo.protocol.memory.MemoryUse;
+import io.pomelo.protocol.move.MoveDecision;
+import io.pomelo.protocol.move.MoveReport;
+import io.pomelo.protocol.move.PageItems;
+import io.pomelo.protocol.move.ReadShardRequest;
+import io.pomelo.protocol.move.ShardPage;
+import io.pomelo.protocol.record.MessageRecord;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives one move on the target's leader, for one term. It has one request or command in flight at
+ * a time, so the copy slows down by itself when either group's disk or replica thread is busy.
+ */
+final class ImportDriver {
+  /** Longer than a freeze, so that this group drops no timer beyond the horizon during one. */
+  private static final long HORIZON_LEAD_MS = 2000;
+
+  private static final long MAX_FIRING_PAUSE_MS = 800;
+  private static final long MIN_READ_TIMEOUT_MS = 2000;
+  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+  private static final long DECISION_TIMEOUT_MS = 500;
+  private static final long MIN_RETRY_DELAY_MS = 5;
+  private static final long MAX_RETRY_DELAY_MS = 250;
+  private static final long WAIT_INTERVAL_MS = 100;
+
+  /** Stands for a record's size in the estimate of the remaining bytes. */
+  private static final int TYPICAL_RECORD_BYTES = 1024;
+
+  /** A page may take this fraction of the bytes that the leader lets be unapplied. */
+  private static final int PAGE_DIVISOR = 8;
+
+  /** Unresolved cancellations may take this fraction of the memory of moves. */
+  private static final int CANCELLATION_DIVISOR = 4;
+
+  private final MoveContext context;
+  private final ShardImport state;
+  private final ImportThrottle throttle;
+  private final long moveId;
+  private final int sourceGroupId;
+  private boolean isBusy;
+  private boolean isClosed;
+  private boolean mayFreeze;
+  private long nextStepMs = Long.MIN_VALUE;
+  private int failureCount;
+  private int timeoutCount;
+  private long remainingCount;
+  private String waitCause = "";
+
+  ImportDriver(MoveContext context, PendingMove move, ShardImport state, ImportThrottle throttle) {
+    this.context = context;
+    this.state = state;
+    this.throttle = throttle;
+    moveId = move.getId();
+    sourceGroupId = move.move().sourceGroupId();
+  }
+
+  MoveReport createReport() {
+    return new MoveReport(
+        moveId,
+        MoveReport.Stage.COPYING,
+        state.getCopiedBytes(),
+        remainingCount * TYPICAL_RECORD_BYTES,
+        waitCause);
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  void advanceImport(PendingMove move) {
+    if (isBusy || context.getMonotonicMs() < nextStepMs) {
+      return;
+    }
+    if (state.isReady()) {
+      requestDecision(state.getCursor().freeze().freezeId(), /* isHandover= */ true);
+    } else if (move.isCopying()) {
+      String obstacle = findObstacle();
+      if (obstacle == null) {
+        requestPage(move);
+      } else {
+        waitFor(obstacle, WAIT_INTERVAL_MS);
+      }
+    }
+  }
+
+  /** {@code failure} says why the page's freeze cannot succeed. */
+  void onPageApplied(ShardPage page, @Nullable String failure) {
+    isBusy = false;
+    if (failure == null) {
+      finishPage(page);
+    } else {
+      waitFor(failure, WAIT_INTERVAL_MS);
+      if (page.cursor().isFrozen()) {
+        requestDecision(page.cursor().freeze().freezeId(), /* isHandover= */ false);
+      }
+    }
+  }
+
+  void onDecisionApplied() {
+    isBusy = false;
+    context.timers().pauseFiring(0);
+  }
+
+  private @Nullable String findObstacle() {
+    long maxBytes = context.broker().memory().getLimitBytes(MemoryUse.MOVES) / CANCELLATION_DIVISOR;
+    return context.timers().getCancellations().getMemoryBytes() > maxBytes
+        ? "the target is applying cancellations of timers"
+        : throttle.findShortage();
+  }
+
+  private void requestPage(PendingMove move) {
+    BrokerContext broker = context.broker();
+    List<Long> nextOffsets =
+        move.shard().queues().stream()
+            .map(MovingShard.Queue::targetQueueId)
+            .map(
+                queueId ->
+                    state.isQueueStarted(queueId)
+                        ? context.queues().getIndexStore().getEndOffset(queueId)
+                        : ReadShardRequest.NOT_STARTED)
+            .toList();
+    long maxStagedCount =
+        context.transactions().countStagedRecords(moveId)
+            + broker.memory().getFreeBytes(MemoryUse.MOVES) / TransactionMoves.STAGED_RECORD_BYTES;
+    long majorityTimeMs = broker.log().getMajorityWallTimeMs();
+    ReadShardRequest read =
+        new ReadShardRequest(
+            moveId,
+            move.layoutHash(),
+            state.getCursor(),
+            nextOffsets,
+            mayFreeze && majorityTimeMs != Long.MIN_VALUE,
+            Math.max(state.getMinHorizonMs(), majorityTimeMs + HORIZON_LEAD_MS),
+            (int)
+                Math.min(
+                    ReadShardRequest.MAX_PAGE_BYTES,
+                    broker.options().getMaxUnappliedBytes() / PAGE_DIVISOR),
+            Math.clamp(
+                (maxStagedCount - ShardImports.SPARE_STAGED_RECORDS) / 2, 0, Integer.MAX_VALUE));
+    mayFreeze = false;
+    sendRequest(
+        FrameType.READ_SHARD,
+        read,
+        MIN_READ_TIMEOUT_MS << Math.min(timeoutCount, MAX_TIMEOUT_DOUBLINGS),
+        this::proposePage);
+  }
+
+  private void proposePage(ByteBuf body) {
+    ByteBuf items = body.duplicate();
+    ShardPage page =
+        Wire.decodeUntrusted(items, FrameType.READ_SHARD.name(), ImportDriver::decodePage);
+    if (page.cursor().isFrozen()
+        && !state
+            .getCursor()
+            .isFrozen()) { // A timer that fired now would end the freeze, or make its queue be
+                           // copied again after a thaw.
+      context.timers().pauseFiring(MAX_FIRING_PAUSE_MS);
+    }
+    if (items.isReadable()
+        || page.status() == ShardPage.Status.COMPLETE
+        || !page.cursor().isAt(state.getCursor())) {
+      isBusy = true;
+      context.broker().log().propose(CommandType.IMPORT_PAGE, body);
+    } else {
+      finishPage(page);
+    }
+  }
+
+  /**
+   * Checks the whole page, because apply could not refuse a damaged one. It consumes the header.
+   */
+  private static ShardPage decodePage(ByteBuf body) {
+    ShardPage page = ShardPage.decode(body);
+    PageItems.readItems(
+        body.duplicate(),
+        new PageItems.Visitor() {
+          @Override
+          public void visitMessages(int queueId, int index, int size) {
+            MessagePage messages = MessagePage.decode(body.slice(index, size));
+            messages.visitMessages(
+                (_, recordIndex) -> checkRecord(messages.messages(), recordIndex));
+          }
+
+          @Override
+          public void visitTimer(long recordId, int index) {
+            checkRecord(body, index);
+          }
+
+          @Override
+          public void visitHeldRecord(long recordId, int index) {
+            checkRecord(body, index);
+          }
+        });
+    return page;
+  }
+
+  private static void checkRecord(ByteBuf buffer, int index) {
+    int size = MessageRecord.getSize(buffer, index);
+    if (!MessageRecord.isIntact(buffer, index, size)) {
+      throw Wire.newMalformedException("record checksum does not match its " + size + " bytes");
+    }
+  }
+
+  private void finishPage(ShardPage page) {
+    remainingCount = page.remainingCount();
+    mayFreeze = page.status() == ShardPage.Status.FREEZABLE;
+    if (page.status() == ShardPage.Status.WAITING) {
+      waitFor(page.waitCause(), WAIT_INTERVAL_MS);
+    } else if (page.status() == ShardPage.Status.PARTIAL && !page.cursor().isFrozen()) {
+      waitFor("", throttle.computePauseMs());
+    }
+    context.broker().requestPoll();
+  }
+
+  private void requestDecision(long freezeId, boolean isHandover) {
+    sendRequest(
+        FrameType.DECIDE_MOVE,
+        new MoveDecision(moveId, freezeId, isHandover),
+        DECISION_TIMEOUT_MS,
+        body -> {
+          MoveDecision decision =
+              Wire.decodeUntrusted(body, FrameType.DECIDE_MOVE.name(), MoveDecision::decode);
+          isBusy = true;
+          context.broker().proposer().proposeCommand(CommandType.FINISH_IMPORT, decision);
+        });
+  }
+
+  private void sendRequest(
+      FrameType type, Encodable body, long timeoutMs, Consumer<ByteBuf> responseHandler) {
+    isBusy = true;
+    context
+        .broker()
+        .peers()
+        .sendToLeader(
+            sourceGroupId,
+            type,
+            body,
+            timeoutMs,
+            new NodeRequestSender.Callback() {
+              @Override
+              public void onResponse(ByteBuf response) {
+                isBusy = false;
+                failureCount = 0;
+                timeoutCount = 0;
+                try {
+                  if (!isClosed && context.broker().log().isLeader()) {
+                    responseHandler.accept(response);
+                  }
+                } catch (PomeloException damage) {
+                  waitFor(
+                      "the source's response is invalid: " + damage.getMessage(),
+                      MAX_RETRY_DELAY_MS);
+                }
+              }
+
+              @Override
+              public void onFailure(ErrorCode errorCode, ErrorResponse error) {
+                isBusy = false;
+                timeoutCount += errorCode == ErrorCode.TIMEOUT ? 1 : 0;
+                waitFor(
+                    "broker group " + sourceGroupId + ": " + error.message(),
+                    Math.min(MAX_RETRY_DELAY_MS, MIN_RETRY_DELAY_MS * ++failureCount));
+              }
+            });
+  }
+
+  private void waitFor(String cause, long delayMs) {
+    waitCause = cause;
+    nextStepMs = context.getMonotonicMs() + delayMs;
+  }
+}
