@@ -7,6 +7,7 @@ import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.consumer.AssignmentId;
 import io.pomelo.protocol.consumer.BeginLeaveRequest;
 import io.pomelo.protocol.consumer.CloseStreamRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
@@ -16,6 +17,7 @@ import io.pomelo.protocol.consumer.ExchangeFiltersRequest;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
+import io.pomelo.protocol.consumer.LeasedKeys;
 import io.pomelo.protocol.consumer.LeaveGroupRequest;
 import io.pomelo.protocol.consumer.LockQueuesRequest;
 import io.pomelo.protocol.consumer.OffsetRange;
@@ -24,6 +26,7 @@ import io.pomelo.protocol.consumer.QueueCommit;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.StreamQueue;
+import io.pomelo.protocol.consumer.UpdateKeyLeasesRequest;
 import io.pomelo.protocol.consumer.UpdateStreamRequest;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.BlockingMessage;
@@ -201,6 +204,16 @@ class RequestFuzzTest {
                         0, 1, new QueueProgress(0, List.of(new OffsetRange(1, 2))), true)))),
         createStep(RequestScript.ADVANCE_SECOND),
         createStep(FrameType.BEGIN_LEAVE, new BeginLeaveRequest(membershipId, List.of(0))),
+        createStep(
+            FrameType.UPDATE_KEY_LEASES,
+            new UpdateKeyLeasesRequest(
+                membershipId,
+                List.of(
+                    new UpdateKeyLeasesRequest.Report(
+                        0,
+                        new AssignmentId(0, membershipId, 0, 1),
+                        new LeasedKeys(false, List.of(1L), List.of()),
+                        new QueueProgress(0, List.of()))))),
         createStep(FrameType.LEAVE_GROUP, new LeaveGroupRequest(membershipId)));
   }
 
@@ -243,6 +256,7 @@ class RequestFuzzTest {
         createChange.apply(Action.REDELIVER),
         createChange.apply(Action.RESET),
         createStep(FrameType.GET_FENCING_TOKEN, subscription),
+        createStep(FrameType.CHECK_ADDRESSEE, subscription),
         createStep(
             FrameType.SUSPEND_ASSIGNMENTS, new SuspendAssignmentsRequest(subscription, 1, true)),
         createStep(

@@ -50,7 +50,7 @@ final class WellBehavedClient {
           containsId(body, producer.getSessionId()) || containsName(body);
       case DECIDE_TRANSACTIONS -> containsId(body, transactionPosition);
       case CANCEL_TIMERS -> containsId(body, timerPosition);
-      case COMMIT_PROGRESS, BEGIN_LEAVE, LEAVE_GROUP, OPEN_STREAM ->
+      case COMMIT_PROGRESS, BEGIN_LEAVE, UPDATE_KEY_LEASES, LEAVE_GROUP, OPEN_STREAM ->
           containsId(body, member.getMembershipId());
       default -> containsName(body);
     };

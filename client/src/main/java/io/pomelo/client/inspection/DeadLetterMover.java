@@ -2,12 +2,14 @@ package io.pomelo.client.inspection;
 
 import static io.pomelo.client.DeadLetterAdmin.RESOLVING_GROUP;
 
+import io.netty.buffer.ByteBuf;
 import io.pomelo.client.DeadLetter;
 import io.pomelo.client.DeadLetterAdmin.Resolution;
 import io.pomelo.client.Message;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.Producer;
 import io.pomelo.client.SubscriptionTotals;
+import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.RequestException;
 import io.pomelo.client.consumer.retry.FailureTopics;
@@ -15,12 +17,14 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.TopicNames;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.UnconvertedQueues;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.record.AddressedCopy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -34,6 +38,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves messages between one consumer group's subscriptions and its dead-letter topic. Each
@@ -179,14 +184,61 @@ final class DeadLetterMover {
         "any dead letter that this command has already redelivered or republished may still be listed");
   }
 
-  /** No filter applies to the retry topic, and a copy there needs no original. */
+  /** No filter applies to a copy, and it needs no original. */
   private CompletableFuture<Void> redeliverCopies(List<String> ids) {
     return resolveBatches(
         ids,
         /* copiesBodies= */ true,
         deadLetters ->
-            sendCopies(
-                deadLetters, deadLetter -> DeadLetters.createRetryCopy(consumerGroup, deadLetter)));
+            listAddressableTopics(deadLetters)
+                .thenCompose(
+                    topics ->
+                        sendCopies(
+                            deadLetters,
+                            deadLetter ->
+                                topics.contains(deadLetter.topic())
+                                    ? DeadLetters.createAddressedCopy(consumerGroup, deadLetter)
+                                    : DeadLetters.createRetryCopy(consumerGroup, deadLetter))));
+  }
+
+  /** Lists the letters' topics whose members would receive an {@link AddressedCopy}. */
+  private CompletableFuture<List<String>> listAddressableTopics(List<DeadLetter> deadLetters) {
+    List<String> names =
+        deadLetters.stream()
+            .map(DeadLetter::topic)
+            .filter(name -> !name.isEmpty())
+            .distinct()
+            .toList();
+    return requests
+        .loadView()
+        .thenCompose(
+            current ->
+                LeaderRequests.flatMapEach(
+                    names,
+                    name ->
+                        checkAddressee(current.getMetadata().findTopic(name))
+                            .thenApply(
+                                isAddressable ->
+                                    isAddressable ? List.of(name) : List.<String>of())));
+  }
+
+  private CompletableFuture<Boolean> checkAddressee(@Nullable TopicMetadata topic) {
+    if (topic == null || !topic.sealedRanges().isEmpty()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    Call<Boolean> call =
+        new Call<>(
+            FrameType.CHECK_ADDRESSEE,
+            new SubscriptionId(consumerGroup, topic.topicId()),
+            ByteBuf::readBoolean);
+    return LeaderRequests.mapEach(
+            topic.listGroupIds(), groupId -> requests.sendRequest(groupId, call))
+        .thenApply(results -> !results.contains(false))
+        .exceptionallyCompose(
+            failure ->
+                LeaderRequests.hasErrorCode(failure, ErrorCode.UNSUPPORTED_REQUEST)
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<Void> redeliverOriginals(List<String> ids) {
@@ -215,11 +267,10 @@ final class DeadLetterMover {
                                 : CompletableFuture.failedFuture(failure)));
   }
 
-  /** The client's own conflict reports a call that has not returned, which a copy would overlap. */
+  /** The original has expired, or the group would skip it. */
   private static boolean needsCopies(Throwable failure) {
     return LeaderRequests.hasErrorCode(failure, ErrorCode.MESSAGE_NOT_FOUND)
-        || (LeaderRequests.unwrapFailure(failure) instanceof RequestException e
-            && e.getErrorCode() == ErrorCode.SUBSCRIPTION_CONFLICT);
+        || LeaderRequests.hasErrorCode(failure, ErrorCode.SUBSCRIPTION_CONFLICT);
   }
 
   /**
@@ -263,12 +314,12 @@ final class DeadLetterMover {
    */
   private CompletableFuture<Void> replaceOriginals(
       List<DeadLetter> deadLetters, Throwable failure) {
-    return listSubscriptions()
+    return listAddressableTopics(deadLetters)
         .thenCompose(
-            subscriptions ->
-                hasMembers(subscriptions)
-                    ? openRetryTopic()
-                    : CompletableFuture.completedFuture(false))
+            topics ->
+                deadLetters.stream().map(DeadLetter::topic).allMatch(topics::contains)
+                    ? CompletableFuture.completedFuture(true)
+                    : openRetryTopic())
         .thenCompose(
             isRead ->
                 isRead
@@ -286,8 +337,14 @@ final class DeadLetterMover {
    * version 0.1 do not.
    */
   private CompletableFuture<Boolean> openRetryTopic() {
-    return FailureTopics.createMissingTopic(cluster, TopicNames.getRetryTopic(consumerGroup))
-        .thenCompose(created -> awaitRetryMembers(MAX_SUBSCRIPTION_POLLS));
+    return listSubscriptions()
+        .thenCompose(
+            subscriptions ->
+                hasMembers(subscriptions)
+                    ? FailureTopics.createMissingTopic(
+                            cluster, TopicNames.getRetryTopic(consumerGroup))
+                        .thenCompose(created -> awaitRetryMembers(MAX_SUBSCRIPTION_POLLS))
+                    : CompletableFuture.completedFuture(false));
   }
 
   private CompletableFuture<Boolean> awaitRetryMembers(int remainingPollCount) {

@@ -10,6 +10,7 @@ import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.inspection.GroupDelivery;
 import io.pomelo.protocol.inspection.HandlerFailure;
 import io.pomelo.protocol.inspection.MessageState;
+import io.pomelo.protocol.record.AddressedCopy;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +40,7 @@ final class DeadLetters {
     // A dead letter that named the retry topic would reach no member's handler again.
     MessageOrigin retryOrigin =
         original.topic().equals(TopicNames.getRetryTopic(consumerGroup))
+                || AddressedCopy.findAddressee(original.tag(), original.properties()) != null
             ? MessageOrigin.fromRetry(
                 original.properties(), original.messageId(), original.createdAtMs())
             : null;
@@ -74,7 +76,7 @@ final class DeadLetters {
       MessageDetails message, String topic, String key, Map<String, String> properties) {
     return Message.builder(topic)
         .key(key)
-        .tag(message.tag())
+        .tag(AddressedCopy.getOriginalTag(message.tag(), message.properties()))
         .properties(properties)
         .body(message.body())
         .build();
@@ -134,6 +136,24 @@ final class DeadLetters {
             : origin
                 .withFailure(0, "")
                 .addToProperties(MessageOrigin.removeOriginProperties(properties)));
+  }
+
+  /** Like {@link #createRetryCopy}, but the copy passes through the queue of its key. */
+  static Message createAddressedCopy(String consumerGroup, DeadLetter deadLetter) {
+    MessageDetails copy = deadLetter.copy();
+    Map<String, String> stored = RocketMqDeadLetters.resetAttempts(copy.properties());
+    MessageOrigin origin =
+        Objects.requireNonNull(
+            MessageOrigin.fromRetry(stored, copy.messageId(), copy.createdAtMs()));
+    return Message.builder(deadLetter.topic())
+        .key(MessageOrigin.getOriginalKey(copy.key(), stored))
+        .tag(AddressedCopy.TAG)
+        .properties(
+            origin.withFailure(0, "").addToProperties(MessageOrigin.removeOriginProperties(stored)))
+        .property(AddressedCopy.ADDRESSEE, consumerGroup)
+        .property(AddressedCopy.ORIGINAL_TAG, copy.tag())
+        .body(copy.body())
+        .build();
   }
 
   /** Returns {@code field}, which describes the original of {@code letter}, unless it is empty. */

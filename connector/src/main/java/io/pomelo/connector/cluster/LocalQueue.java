@@ -61,6 +61,7 @@ public record LocalQueue(TopicMetadata topic, QueueMetadata metadata) {
     long dueAtMs = MessageRecord.getDeliverAtMs(buffer, index);
     return new StoreLocation(
         topic.name(),
+        topic.topicId(),
         getNumber(),
         offset,
         position,

@@ -51,8 +51,9 @@ public final class EncodedMessage {
     byte[] body = message.getBody();
     byte[] topic = location.topic().getBytes(UTF_8);
     byte[] properties =
-        MessageProperties.addBrokerProperties(
-            MessageProperties.encodeProperties(message.getProperties()));
+        MessageProperties.encodeForDelivery(
+            message.getProperties(),
+            isRetry ? originTopic : new OriginTopic(location.topic(), location.topicId()));
     offset = location.offset();
     recordId = location.position();
     storedAtMs = location.storedAtMs();

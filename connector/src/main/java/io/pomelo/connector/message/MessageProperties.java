@@ -3,6 +3,7 @@ package io.pomelo.connector.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBufUtil;
+import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The property names that have a meaning, and the text form: name, 0x01, value, 0x02, repeated. */
 public final class MessageProperties {
@@ -22,6 +24,13 @@ public final class MessageProperties {
   public static final String CHECK_IMMUNITY_SECONDS = "CHECK_IMMUNITY_TIME_IN_SECONDS";
   public static final String RETRY_TOPIC = "RETRY_TOPIC";
   public static final String ORIGIN_MESSAGE_ID = "ORIGIN_MESSAGE_ID";
+
+  /**
+   * The {@code OriginTopic} of a delivered message, which returns in a copy that its consumer
+   * makes.
+   */
+  public static final String DELIVERED_TOPIC = "POMELO_TOPIC";
+
   public static final String CHECK_COUNT = "TRANSACTION_CHECK_TIMES";
   public static final String REPLY_TO_CLIENT = "REPLY_TO_CLIENT";
   public static final String DELAY_LEVEL = "DELAY";
@@ -51,13 +60,24 @@ public final class MessageProperties {
   }
 
   /**
-   * Prepends what a RocketMQ broker adds to each message, if it fits. Later entries override it.
+   * Encodes {@code properties} behind what a broker adds to each message, if that fits. They
+   * override it, except for {@link #DELIVERED_TOPIC}.
    */
-  static byte[] addBrokerProperties(byte[] encoded) {
-    int length = BROKER_PROPERTIES.length + encoded.length;
+  static byte[] encodeForDelivery(Map<String, String> properties, @Nullable OriginTopic topic) {
+    Map<String, String> stored = properties;
+    if (stored.containsKey(DELIVERED_TOPIC)) {
+      stored = new LinkedHashMap<>(properties);
+      stored.remove(DELIVERED_TOPIC);
+    }
+    byte[] encoded = encodeProperties(stored);
+    byte[] topicEntry =
+        topic == null
+            ? new byte[0]
+            : (DELIVERED_TOPIC + '\1' + topic.formatProperty() + '\2').getBytes(UTF_8);
+    int length = BROKER_PROPERTIES.length + topicEntry.length + encoded.length;
     return length > MAX_ENCODED_BYTES
         ? encoded
-        : ByteBuffer.allocate(length).put(BROKER_PROPERTIES).put(encoded).array();
+        : ByteBuffer.allocate(length).put(BROKER_PROPERTIES).put(topicEntry).put(encoded).array();
   }
 
   /** Throws LIMIT_EXCEEDED if {@code properties} are too long for the text form. */

@@ -40,13 +40,19 @@ public final class RocketMqMessage {
     this.body = body;
   }
 
-  /** Converts the native record at {@code index}, which has the id {@code messageId}. */
-  public static RocketMqMessage fromRecord(ByteBuf buffer, int index, MessageId messageId) {
+  /**
+   * Converts the native record at {@code index}, which has the id {@code messageId}. A retry shows
+   * the id of its original instead.
+   */
+  public static RocketMqMessage fromRecord(
+      ByteBuf buffer, int index, MessageId messageId, boolean isRetry) {
+    Map<String, String> properties = MessageRecord.getProperties(buffer, index);
+    String originalId = isRetry ? properties.get(MessageOrigin.MESSAGE_ID) : null;
     return fromNative(
-        messageId::toString,
+        () -> originalId == null ? messageId.toString() : originalId,
         MessageRecord.getKey(buffer, index),
         MessageRecord.getTag(buffer, index),
-        MessageRecord.getProperties(buffer, index),
+        properties,
         MessageRecord.getCreatedAtMs(buffer, index),
         MessageRecord.getBody(buffer, index));
   }
@@ -161,6 +167,14 @@ public final class RocketMqMessage {
         new Envelope(envelope.bornAtMs(), envelope.bornHost(), envelope.flag(), failureCount),
         copied,
         body);
+  }
+
+  /** Records the native id of this copy's original, unless that is null. */
+  public RocketMqMessage setOriginalId(@Nullable String messageId) {
+    if (messageId != null) {
+      properties.put(MessageOrigin.MESSAGE_ID, messageId);
+    }
+    return this;
   }
 
   /** Returns the original topic of this stored retry, or an empty string. */

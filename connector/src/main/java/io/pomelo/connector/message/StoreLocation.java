@@ -8,6 +8,7 @@ package io.pomelo.connector.message;
  */
 public record StoreLocation(
     String topic,
+    int topicId,
     int queueNumber,
     long offset,
     long position,

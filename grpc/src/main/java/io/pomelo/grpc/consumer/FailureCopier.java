@@ -113,7 +113,8 @@ final class FailureCopier {
   private static RocketMqMessage createCopy(
       Offer offer, ReceivedMessage received, int failureCount) {
     return Offer.convertMessage(received, true)
-        .createRetryCopy(offer.getName().topic(), failureCount);
+        .createRetryCopy(offer.getName().topic(), failureCount)
+        .setOriginalId(received.getMessageId());
   }
 
   private Message buildRetry(

@@ -21,6 +21,7 @@ import org.apache.rocketmq.client.consumer.DefaultMQPullConsumer;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageClientIDSetter;
+import org.apache.rocketmq.common.message.MessageDecoder;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.common.message.MessageQueue;
 import org.apache.rocketmq.remoting.protocol.RemotingCommand;
@@ -202,6 +203,30 @@ class FailureCopyTest extends Scenario {
                       .readPage(1000))
               .anyMatch(retry -> retry.properties().containsKey(OriginTopic.PROPERTY));
         });
+  }
+
+  @Test
+  void consumersOwnCopyOfADeletedTopicDoesNotReachALaterTopic() throws Exception {
+    producer.send(createMessage("old", SHARDING_KEY, "order-1"));
+    MessageExt old = readTopic(topic, 1).getFirst();
+    admin.deleteTopic(topic);
+    admin.createTopic(topic, TestCluster.GROUP_COUNT);
+
+    // A client's copy has all properties of the delivered message.
+    resendCopy(
+        "old",
+        "\2CONSUME_START_TIME\0011\2"
+            + MessageDecoder.messageProperties2String(old.getProperties()));
+    resendCopy("new", "\2CONSUME_START_TIME\0011");
+
+    List<String> retries = new CopyOnWriteArrayList<>();
+    addResource(
+        openNativeClient()
+            .newConsumer(group)
+            .topics(topic)
+            .start(message -> retries.add(message.getBodyAsString())));
+    awaitAssertion(() -> assertThat(retries).contains("new"));
+    assertThat(retries).doesNotContain("old");
   }
 
   /** Sends what a client repeats after the first attempt to send its own copy has failed. */

@@ -2,6 +2,7 @@ package io.pomelo.rocketmq.producer;
 
 import io.pomelo.client.Message;
 import io.pomelo.client.SendResult;
+import io.pomelo.client.consumer.origin.MessageOrigin;
 import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.client.producer.BatchingProducer;
 import io.pomelo.client.producer.SendDeadline;
@@ -13,7 +14,6 @@ import io.pomelo.connector.message.DueTimes;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
 import io.pomelo.protocol.TopicNames;
-import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
@@ -44,7 +44,11 @@ final class RetryService {
 
   /** A consumer adds these to its own copy only, so a copy from a send-back lacks them. */
   private static final Set<String> CLIENT_PROPERTIES =
-      Set.of(CONSUME_START_TIME, "RECONSUME_TIME", "MAX_RECONSUME_TIMES");
+      Set.of(
+          CONSUME_START_TIME,
+          MessageProperties.DELIVERED_TOPIC,
+          "RECONSUME_TIME",
+          "MAX_RECONSUME_TIMES");
 
   /** The migration sets this, so that a retry keeps the due time that it had in RocketMQ. */
   private static final String RETRY_DUE_TIME = "POMELO_RETRY_DUE_MS";
@@ -99,13 +103,15 @@ final class RetryService {
     String topic = failed.location().topic();
     if (topic.equals(TopicNames.getRetryTopic(group)) && !message.getRetriedTopic().isEmpty()) {
       return new Copy(
-          message.toDeliveredRetry().createRetryCopy(message.getRetriedTopic(), failureCount),
+          message
+              .toDeliveredRetry()
+              .createRetryCopy(message.getRetriedTopic(), failureCount)
+              .setOriginalId(message.getProperties().get(MessageOrigin.MESSAGE_ID)),
           message.findOriginTopic());
     }
-    TopicMetadata metadata = gateway.getCluster().getMetadataCache().getMetadata().findTopic(topic);
     return new Copy(
-        message.createRetryCopy(topic, failureCount),
-        metadata == null ? null : OriginTopic.of(metadata));
+        message.createRetryCopy(topic, failureCount).setOriginalId(failed.messageId().toString()),
+        new OriginTopic(topic, failed.location().topicId()));
   }
 
   /**
@@ -137,8 +143,10 @@ final class RetryService {
         isRepetition ? (isOrderly ? 0 : Integer.MAX_VALUE) : send.maxReconsumeCount();
     RocketMqMessage copy = message.createRetryCopy(topic, failureCount);
     copy.getProperties().keySet().removeAll(CLIENT_PROPERTIES);
-    return (failureCount > maxReconsumeCount
-            ? CompletableFuture.completedFuture(Optional.<OriginTopic>empty())
+    OriginTopic deliveredTopic =
+        OriginTopic.parseProperty(topic, properties.get(MessageProperties.DELIVERED_TOPIC));
+    return (failureCount > maxReconsumeCount || deliveredTopic != null
+            ? CompletableFuture.completedFuture(Optional.ofNullable(deliveredTopic))
             : loadOriginTopic(topic))
         .thenCompose(
             origin ->
@@ -150,7 +158,10 @@ final class RetryService {
                     deadline));
   }
 
-  /** This node has not read the original, so its cache may have the id of an earlier topic. */
+  /**
+   * Serves a copy of a delivery that named no topic id. This node's cache may have the id of an
+   * earlier topic.
+   */
   private CompletableFuture<Optional<OriginTopic>> loadOriginTopic(String name) {
     return RetryTopicWait.limitWait(
         gateway,

@@ -138,7 +138,7 @@ class FilterEvaluatorTest {
     return new EncodedMessage(
         new RocketMqMessage(
             new Envelope(0, HostAddress.UNKNOWN, 0, 0), new HashMap<>(), new byte[0]),
-        new StoreLocation("orders", 0, offset, 0, HostAddress.UNKNOWN, 0),
+        new StoreLocation("orders", 0, 0, offset, 0, HostAddress.UNKNOWN, 0),
         /* keyHash= */ 0);
   }
 }

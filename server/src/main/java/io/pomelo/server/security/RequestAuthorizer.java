@@ -205,7 +205,8 @@ public final class RequestAuthorizer {
           checkProgressChange(source -> SuspendAssignmentsRequest.decode(source).subscription());
       case RESET_QUEUE ->
           checkProgressChange(source -> ResetQueueRequest.decode(source).subscription());
-      case GET_FENCING_TOKEN -> checkBody(SubscriptionId::decode, this::checkFencingToken);
+      case GET_FENCING_TOKEN, CHECK_ADDRESSEE ->
+          checkBody(SubscriptionId::decode, this::checkFencingToken);
       case DELETE_SUBSCRIPTION ->
           checkName(ADMIN_GROUP, source -> SubscriptionId.decode(source).consumerGroup());
     };

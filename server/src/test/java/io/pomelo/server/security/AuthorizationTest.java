@@ -521,6 +521,7 @@ class AuthorizationTest {
             ChangeProgressRequest.ANY_LAYOUT,
             /* isDryRun= */ false));
     bodies.put(FrameType.GET_FENCING_TOKEN, subscription);
+    bodies.put(FrameType.CHECK_ADDRESSEE, subscription);
     bodies.put(FrameType.DELETE_SUBSCRIPTION, subscription);
     return bodies;
   }

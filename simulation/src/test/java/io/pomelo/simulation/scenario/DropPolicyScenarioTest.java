@@ -216,9 +216,6 @@ class DropPolicyScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "core-redelivery-overlaps-key-in-drop-topic",
-      message = "overlapping calls")
   void redeliveredCopyOverlapsNoCallOfAnotherMember() {
     assertThat(listKeysThatOverlapACopy(2)).as("keys with overlapping calls").isEmpty();
   }

@@ -209,6 +209,10 @@ final class BatchRead implements QueueCursor.EntryVisitor {
       } else if (size == GAP) {
         frame.addGap(cursor.getQueueId(), offsets.getLong(item), positions.getLong(item));
         cursor.setOffset(positions.getLong(item));
+      } else if (cursor.getTagFilter().excludesRecord(records, index)) {
+        writtenRecordCount--;
+        frame.addGap(cursor.getQueueId(), offsets.getLong(item), offsets.getLong(item) + 1);
+        cursor.setOffset(offsets.getLong(item) + 1);
       } else {
         long recordId =
             remoteSource == null

@@ -3,6 +3,8 @@ package io.pomelo.broker.consumer.delivery;
 import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.record.AddressedCopy;
+import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.log.CachedRange;
@@ -140,7 +142,10 @@ final class CachedReader implements QueueCursor.EntryVisitor {
             ? null
             : locator.findRecord(position, size);
     if (range == null
-        || !ReferenceChecksum.matchesHeader(checksum, range.buffer(), range.getIndex(position))) {
+        || !ReferenceChecksum.matchesHeader(checksum, range.buffer(), range.getIndex(position))
+        // Only a BatchRead examines the addressee.
+        || MessageRecord.getTagHash(range.buffer(), range.getIndex(position))
+            == AddressedCopy.TAG_HASH) {
       return false;
     }
     target

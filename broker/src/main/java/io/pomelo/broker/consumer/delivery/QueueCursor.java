@@ -98,7 +98,7 @@ sealed class QueueCursor permits StreamCursor {
   }
 
   final boolean hasTagFilter() {
-    return !tagFilter.equals(TagFilter.ALL);
+    return !tagFilter.selectsAllTags();
   }
 
   final boolean matchesTag(int tagHash) {

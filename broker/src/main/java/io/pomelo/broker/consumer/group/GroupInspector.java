@@ -85,6 +85,15 @@ final class GroupInspector {
         FrameType.LIST_QUEUE_PROGRESS,
         (subscription, firstSlot, _) -> listQueues(subscription, firstSlot));
     registerListing(dispatcher, FrameType.LIST_MEMBERS, this::listMembers);
+    dispatcher.registerLeaderHandler(
+        FrameType.CHECK_ADDRESSEE,
+        SubscriptionId::decode,
+        (request, id) -> {
+          Subscription subscription = directory.findSubscription(id);
+          request.sendResponse(
+              body ->
+                  body.writeBoolean(subscription != null && subscription.acceptsAddressedCopies()));
+        });
   }
 
   List<GroupDelivery> listDeliveries(

@@ -6,6 +6,7 @@ import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.memory.MemoryUse;
+import io.pomelo.protocol.record.AddressedCopy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,7 +29,7 @@ public final class Subscription {
   private final SelfAssignment selfAssignment = new SelfAssignment();
   private final Map<AssignmentId, KeyLease> keyLeases = new LinkedHashMap<>();
   private List<Member> members = List.of();
-  private TagFilter tagFilter = TagFilter.ALL;
+  private TagFilter tagFilter;
   private long conditionHash;
 
   // What the ledger has for this subscription, while it belongs to its group.
@@ -42,6 +43,7 @@ public final class Subscription {
     this.queues = queues;
     this.progress = progress;
     this.ownership = ownership;
+    tagFilter = TagFilter.ALL.withConsumerGroup(group.getName());
   }
 
   public ConsumerGroup getGroup() {
@@ -109,9 +111,18 @@ public final class Subscription {
   }
 
   void setFilters(TagFilter tagFilter, long conditionHash) {
-    this.tagFilter = tagFilter;
+    this.tagFilter = tagFilter.withConsumerGroup(group.getName());
     this.conditionHash = conditionHash;
     updateAccounting();
+  }
+
+  /**
+   * Returns whether there are members, and all would restore the original of an {@link
+   * AddressedCopy}.
+   */
+  public boolean acceptsAddressedCopies() {
+    return !members.isEmpty()
+        && members.stream().allMatch(member -> member.obeysKeyLeases() && !member.isRunByNode());
   }
 
   public boolean hasKeyLeases() {

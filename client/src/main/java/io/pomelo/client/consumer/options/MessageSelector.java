@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.client.filter.SqlFilter;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.TopicSubscription;
+import io.pomelo.protocol.record.AddressedCopy;
 import io.pomelo.protocol.record.MessageRecord;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,7 @@ public record MessageSelector(List<String> tags, List<SqlFilter> conditions) {
 
   /** Brokers compare only the tag's hash, and evaluate no condition. */
   public boolean matchesRecord(ByteBuf buffer, int index) {
-    if (selectsAll()) {
+    if (selectsAll() || AddressedCopy.findAddressee(buffer, index) != null) {
       return true;
     }
     String tag = MessageRecord.getTag(buffer, index);

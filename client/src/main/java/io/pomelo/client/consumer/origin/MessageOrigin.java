@@ -32,7 +32,10 @@ public record MessageOrigin(
   public static final String KEY = PREFIX + "key";
 
   public static final String TOPIC = PREFIX + "topic";
-  private static final String MESSAGE_ID = PREFIX + "message_id";
+
+  /** The native id of the original. Every kind of consumer writes it into its copies. */
+  public static final String MESSAGE_ID = PREFIX + "message_id";
+
   private static final String CREATED_AT = PREFIX + "created_at_ms";
   private static final String DELIVER_AT = PREFIX + "deliver_at_ms";
   private static final String FAILURE_COUNT = PREFIX + "failure_count";

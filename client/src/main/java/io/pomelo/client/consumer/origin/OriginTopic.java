@@ -18,7 +18,11 @@ public record OriginTopic(String name, int topicId) {
 
   /** Returns null unless {@code properties} have an id for the topic {@code name}. */
   public static @Nullable OriginTopic fromProperties(String name, Map<String, String> properties) {
-    String value = properties.get(PROPERTY);
+    return parseProperty(name, properties.get(PROPERTY));
+  }
+
+  /** Returns null unless {@code value} has an id for the topic {@code name}. */
+  public static @Nullable OriginTopic parseProperty(String name, @Nullable String value) {
     try {
       return value != null && value.startsWith(name + " ")
           ? new OriginTopic(name, Integer.parseInt(value.substring(name.length() + 1)))

@@ -11,6 +11,9 @@ public final class RocketMqCopies {
   public static final String TOPIC = "RETRY_TOPIC";
   public static final String ENVELOPE = "rocketmq.envelope";
 
+  /** The id that the consumer saw, which is all that its own copy says of the original's. */
+  private static final String ORIGIN_MESSAGE_ID = "ORIGIN_MESSAGE_ID";
+
   /** The order key of a retry that is stored without one. */
   public static final String KEY = "rocketmq.retry_key";
 
@@ -24,13 +27,19 @@ public final class RocketMqCopies {
     return count.find() ? Integer.parseInt(count.group()) : 0;
   }
 
-  /** These properties lack the original's id and times, so the copy's own stand for them. */
+  /** These properties lack the original's times, so the copy's own stand for them. */
   static @Nullable MessageOrigin findOrigin(
       Map<String, String> properties, String copyId, long copiedAtMs) {
     String topic = properties.get(TOPIC);
     return topic == null
         ? null
         : new MessageOrigin(
-            topic, copyId, copiedAtMs, MessageRecord.NOT_DELAYED, getFailureCount(properties), "");
+            topic,
+            properties.getOrDefault(
+                MessageOrigin.MESSAGE_ID, properties.getOrDefault(ORIGIN_MESSAGE_ID, copyId)),
+            copiedAtMs,
+            MessageRecord.NOT_DELAYED,
+            getFailureCount(properties),
+            "");
   }
 }

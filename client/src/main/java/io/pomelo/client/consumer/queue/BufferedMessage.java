@@ -11,8 +11,8 @@ import io.pomelo.client.consumer.origin.MessageOrigin;
 import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.client.consumer.origin.UnsubscribedTopicException;
 import io.pomelo.protocol.consumer.DeliveryEntries;
+import io.pomelo.protocol.record.AddressedCopy;
 import io.pomelo.protocol.record.MessageRecord;
-import io.pomelo.protocol.record.RecordOrigin;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
@@ -42,7 +42,6 @@ public final class BufferedMessage implements ReceivedMessage {
   private final @Nullable OriginTopic originTopic;
   private @Nullable BufferedMessage next;
   private @Nullable String releasedKey;
-  private @Nullable RecordOrigin releasedOrigin;
   private boolean refetched;
   private int localFailureCount;
 
@@ -70,20 +69,25 @@ public final class BufferedMessage implements ReceivedMessage {
                 .toOriginalId(buffer, index)
                 .toString()
             : null;
+    boolean isAddressed = AddressedCopy.findAddressee(buffer, index) != null;
     Map<String, String> retryProperties =
-        queue.isRetryQueue() ? MessageRecord.getProperties(buffer, index) : Map.of();
+        queue.isRetryQueue() || isAddressed ? MessageRecord.getProperties(buffer, index) : Map.of();
     this.origin =
         retryProperties.isEmpty()
             ? null
             : MessageOrigin.fromRetry(
                 retryProperties, formatRecordId(), MessageRecord.getCreatedAtMs(buffer, index));
     this.originTopic =
-        origin == null ? null : OriginTopic.fromProperties(origin.topic(), retryProperties);
+        origin == null || isAddressed
+            ? null
+            : OriginTopic.fromProperties(origin.topic(), retryProperties);
   }
 
   /** Returns null for a retry that an earlier release or an operator has stored. */
   public @Nullable OriginTopic findOriginTopic() {
-    return origin == null ? OriginTopic.of(queue.getTopic().metadata()) : originTopic;
+    return origin == null || !queue.isRetryQueue()
+        ? OriginTopic.of(queue.getTopic().metadata())
+        : originTopic;
   }
 
   /** Returns whether this is a retry whose topic was deleted and created again. */
@@ -102,7 +106,7 @@ public final class BufferedMessage implements ReceivedMessage {
 
   @Override
   public String getTopic() {
-    return origin == null ? topicName : origin.topic();
+    return origin == null || !queue.isRetryQueue() ? topicName : origin.topic();
   }
 
   @Override
@@ -118,7 +122,10 @@ public final class BufferedMessage implements ReceivedMessage {
 
   @Override
   public String getTag() {
-    return MessageRecord.getTag(wrapRecord(), 0);
+    String tag = MessageRecord.getTag(wrapRecord(), 0);
+    return origin == null
+        ? tag
+        : AddressedCopy.getOriginalTag(tag, MessageRecord.getProperties(wrapRecord(), 0));
   }
 
   @Override
@@ -186,6 +193,7 @@ public final class BufferedMessage implements ReceivedMessage {
   /** Throws if this is a retry of a topic that a consumer with {@code options} does not read. */
   public void checkTopicSubscribed(ConsumerOptions options) throws UnsubscribedTopicException {
     if (origin != null
+        && queue.isRetryQueue()
         && !options.isEmbedded()
         && !options.selectorsByTopic().containsKey(origin.topic())) {
       throw new UnsubscribedTopicException(origin.topic());
