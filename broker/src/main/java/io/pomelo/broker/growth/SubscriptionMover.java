@@ -84,6 +84,10 @@ public final class SubscriptionMover implements MoveParticipant, BrokerComponent
 
   @Override
   public void importState(MovingShard shard, List<byte[]> parts) {
+    if (parts.isEmpty()) {
+      // A restored target has no export. Its subscriptions start at offset 0.
+      return;
+    }
     long position = context.dispatcher().getCommandPosition();
     if (createImporter(shard, parts)
         .importState(position, context.dispatcher().getCommandTimestampMs())) {

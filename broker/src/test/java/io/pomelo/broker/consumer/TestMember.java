@@ -7,6 +7,7 @@ import io.pomelo.broker.BrokerFixture;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.AssignmentId;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.BeginLeaveRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
@@ -18,9 +19,11 @@ import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueAssignment;
 import io.pomelo.protocol.consumer.QueueCommit;
 import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.consumer.QueueRestriction;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.StreamQueue;
 import io.pomelo.protocol.consumer.TopicSubscription;
+import io.pomelo.protocol.consumer.UpdateKeyLeasesRequest;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -117,6 +120,30 @@ public final class TestMember {
 
   public AssignmentUpdate sendHeartbeat() {
     return requestAssignment(FrameType.HEARTBEAT, new HeartbeatRequest(membershipId, version));
+  }
+
+  /** Sends a heartbeat, and returns what the member may not handle in an owned queue. */
+  public QueueRestriction readRestriction(int queueId) {
+    AssignmentUpdate update =
+        requestAssignment(
+            FrameType.HEARTBEAT, new HeartbeatRequest(membershipId, version, List.of(queueId)));
+    return Objects.requireNonNull(update.leases()).restrictions().stream()
+        .filter(restriction -> restriction.queueId() == queueId)
+        .findAny()
+        .orElseThrow();
+  }
+
+  public AssignmentId getAssignmentId(int queueId) {
+    return new AssignmentId(
+        BrokerFixture.GROUP_ID, membershipId, queueId, getAssignment(queueId).epoch());
+  }
+
+  /** Without reports, this only declares that the member obeys key leases. */
+  public TestMember updateKeyLeases(UpdateKeyLeasesRequest.Report... reports) {
+    UpdateKeyLeasesRequest request = new UpdateKeyLeasesRequest(membershipId, List.of(reports));
+    assertThat(fixture.executeRequest(connection, FrameType.UPDATE_KEY_LEASES, request).errorCode())
+        .isEqualTo(ErrorCode.NONE);
+    return this;
   }
 
   /** Commits one granted queue, and returns the rejected queue ids. */

@@ -128,7 +128,9 @@ final class DeadLetterMover {
       return listSubscriptions()
           .thenCompose(
               subscriptions ->
-                  readsRetryTopic(subscriptions) ? redeliverCopies(ids) : redeliverOriginals(ids));
+                  readsRetryTopic(subscriptions)
+                      ? redeliverCopies(ids, this::listAddressableTopics)
+                      : redeliverOriginals(ids));
     }
     if (cluster.getRuntime().isSecured()) {
       return listSubscriptions()
@@ -185,12 +187,15 @@ final class DeadLetterMover {
   }
 
   /** No filter applies to a copy, and it needs no original. */
-  private CompletableFuture<Void> redeliverCopies(List<String> ids) {
+  private CompletableFuture<Void> redeliverCopies(
+      List<String> ids,
+      Function<List<DeadLetter>, CompletableFuture<List<String>>> addressableTopics) {
     return resolveBatches(
         ids,
         /* copiesBodies= */ true,
         deadLetters ->
-            listAddressableTopics(deadLetters)
+            addressableTopics
+                .apply(deadLetters)
                 .thenCompose(
                     topics ->
                         sendCopies(
@@ -209,17 +214,11 @@ final class DeadLetterMover {
             .filter(name -> !name.isEmpty())
             .distinct()
             .toList();
-    return requests
-        .loadView()
-        .thenCompose(
-            current ->
-                LeaderRequests.flatMapEach(
-                    names,
-                    name ->
-                        checkAddressee(current.getMetadata().findTopic(name))
-                            .thenApply(
-                                isAddressable ->
-                                    isAddressable ? List.of(name) : List.<String>of())));
+    return LeaderRequests.flatMapEach(
+        names,
+        name ->
+            checkAddressee(view.getMetadata().findTopic(name))
+                .thenApply(isAddressable -> isAddressable ? List.of(name) : List.<String>of()));
   }
 
   private CompletableFuture<Boolean> checkAddressee(@Nullable TopicMetadata topic) {
@@ -314,22 +313,22 @@ final class DeadLetterMover {
    */
   private CompletableFuture<Void> replaceOriginals(
       List<DeadLetter> deadLetters, Throwable failure) {
+    List<String> ids =
+        deadLetters.stream().map(deadLetter -> deadLetter.copy().messageId()).toList();
     return listAddressableTopics(deadLetters)
         .thenCompose(
             topics ->
-                deadLetters.stream().map(DeadLetter::topic).allMatch(topics::contains)
-                    ? CompletableFuture.completedFuture(true)
-                    : openRetryTopic())
-        .thenCompose(
-            isRead ->
-                isRead
-                    ? redeliverCopies(
-                        deadLetters.stream()
-                            .map(deadLetter -> deadLetter.copy().messageId())
-                            .toList())
-                    : LeaderRequests.addAdvice(
-                        CompletableFuture.failedFuture(failure),
-                        "the dead letter is still listed: redeliver it while consumers of version 0.2 or later run, or republish it"));
+                (deadLetters.stream().map(DeadLetter::topic).allMatch(topics::contains)
+                        ? CompletableFuture.completedFuture(true)
+                        : openRetryTopic())
+                    .thenCompose(
+                        isRead ->
+                            isRead
+                                ? redeliverCopies(
+                                    ids, batch -> CompletableFuture.completedFuture(topics))
+                                : LeaderRequests.addAdvice(
+                                    CompletableFuture.failedFuture(failure),
+                                    "the dead letter is still listed: redeliver it while consumers of the group run, or republish it")));
   }
 
   /**
