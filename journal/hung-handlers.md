@@ -6,6 +6,8 @@ A handler call that never returned stopped more than its key, in five ways. A re
 grant, after a reset or a lost lease, waited for every call of the old one. The key's backlog filled the prefetch budget. With
 `flushBeforeAcknowledging`, the worker kept its earlier tasks. Closing waited forever. `describe` showed none of it.
 
+[Key leases](key-leases.md) have since replaced the choices for a revoked queue and for the queue of a closing member.
+
 ## A revoked queue
 
 | Option | Outcome |

@@ -10,7 +10,10 @@
 - **Elsewhere:** After waiting 30 s for a hung call in a successor, the command sent a copy instead of failing, because both refusals have one error code
   (`SplitResetScenarioTest#redeliveryChangesNothingIfACallDoesNotReturn`, seen failing before).
 - **Cost:** Once its group has a retry topic, an ordered consumer looks up one more queue for each task.
-- **Remaining:** Two members that own one of the queues each, and `orderedByQueue()`. `#redeliveredCopyOverlapsNoCallOfAnotherMember` is expected to fail.
+- **Second fix:** Two members that owned one of the queues each still overlapped, as did `orderedByQueue()`. The copy is now
+  [appended to its key's queue](../key-leases.md#copies-for-one-consumer-group). `#redeliveredCopyOverlapsNoCallOfAnotherMember` was an expected failure.
+- **Remaining, by reading:** The retry topic still serves RocketMQ consumers, clients of 0.3, and a stopped group that has one. A Remoting consumer that
+  replaces the native members before they have handled an addressed copy skips it.
 - **Failed attempt:** A member handled only the copies whose key's queue it owned, and [passed the retry queue on](../../experiments/key-exclusion/README.md)
   for the others. That test and 30 simulator seeds with growth passed. But a queue cannot move during a call, so one call of 20 s delayed the copies of
   two of three other keys until its end. A hung call must block only its own key.

@@ -7,5 +7,5 @@
 - **Test:** `FailureCopyTest#retryOfADeletedTopicDoesNotReachALaterTopic`.
 - **Elsewhere:** These have no id, and are still delivered: retries of earlier releases, and redelivered dead letters, which an operator asks for. Retries of a topic that is not created again are unchanged.
 - **Cost:** One more property in each retry. Native consumers need the new client.
-- **A Remoting consumer's own copy:** After a failed send-back, the copy gets the id from the controller's latest metadata
-  (`FailureCopyTest#consumersOwnCopyRecordsTheIdOfItsTopic`). It has none if the controller takes over 0.5 s, and the new one if the topic was already replaced.
+- **A Remoting consumer's own copy:** It got the id from the controller, which was the new one if the topic was already replaced, or none after 0.5 s. Each delivery now has
+  the property `POMELO_TOPIC`, which the client copies (`FailureCopyTest#consumersOwnCopyOfADeletedTopicDoesNotReachALaterTopic`). That costs about 20 bytes and the topic's name for each message.
