@@ -1,13 +1,14 @@
 package io.pomelo.controller;
 
+import io.pomelo.controller.metadata.ShardStep;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.pomelo.controller.metadata.GrowthStep;
+import io.pomelo.controller.metadata.CatalogStep;
 import io.pomelo.controller.metadata.MetadataCatalog;
 import io.pomelo.controller.metadata.MetadataRecovery;
 import io.pomelo.controller.metadata.MetadataWatches;
 import io.pomelo.controller.metadata.Relocation;
-import io.pomelo.controller.operation.GrowthDriver;
+import io.pomelo.controller.operation.OperationDriver;
 import io.pomelo.controller.placement.GroupBudgets;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
@@ -50,8 +51,8 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves metadata changes and watches, and drives the moves of queues. A command is a {@link
- * GrowthStep}, or else its type is the code of a {@link FrameType} and its body is the request.
+ * Serves metadata changes and watches, and drives the moves of shards. A command is a {@link
+ * CatalogStep} or a {@link ShardStep}, or else its type is the code of a {@link FrameType} and its body is the request.
  */
 public final class Controller implements StateMachine, RequestHandler {
   private static final String CHECKPOINT_SECTION = "controller";
@@ -66,7 +67,7 @@ public final class Controller implements StateMachine, RequestHandler {
   private final MetadataWatches watches;
 
   /** Present while this replica leads. */
-  private @Nullable GrowthDriver driver;
+  private @Nullable OperationDriver driver;
 
   /**
    * Restores the state from {@code checkpoint}, or starts at {@code initialMetadata} without one.
@@ -81,6 +82,7 @@ public final class Controller implements StateMachine, RequestHandler {
         section == null ? new MetadataCatalog(initialMetadata) : MetadataCatalog.decode(section);
     catalog.getBudgets().restoreCheckpoint(checkpoint);
     catalog.getHistory().restoreCheckpoint(checkpoint);
+catalog.getShards().restoreCheckpoint(checkpoint);
     this.watches = new MetadataWatches(clock, catalog::getMetadataForGroup);
   }
 
@@ -96,14 +98,14 @@ public final class Controller implements StateMachine, RequestHandler {
     if (driver != null
         && !driver.getRecovery().isPending()
         && catalog.getUnpublishedMove() == null) {
-      driver.proposeStep(GrowthStep.Action.SET_CONTROLLER_NODES, nodeIds);
+      driver.proposeStep(CatalogStep.Action.SET_CONTROLLER_NODES, nodeIds);
     }
   }
 
-  /** On the leader, asks broker groups for the memory that waiting splits and moves need. */
-  public void requestReservations(NodeRequestSender sender) {
+  /** On the leader, asks broker groups for their load, and for the memory of new queues. */
+ public void sendRequests(NodeRequestSender sender) {
     if (driver != null) {
-      driver.getGate().poll(sender);
+      driver.getReassignments().sendRequests(sender);
     }
   }
 
@@ -126,6 +128,12 @@ public final class Controller implements StateMachine, RequestHandler {
           request.sendResponse(Objects.requireNonNull(driver).describeGrowth());
         }
       }
+      case PLAN_REBALANCE -> {
+        if (proposer.checkLeadership(request)) {
+          checkRecovered();
+          Objects.requireNonNull(driver).getReassignments().submitDryRun(request);
+        }
+      }
       case LIST_CREDENTIALS -> listCredentials(request);
       default -> {
         MetadataChangeRequest change =
@@ -134,9 +142,7 @@ public final class Controller implements StateMachine, RequestHandler {
           checkSecured(request);
         }
         if (proposer.checkLeadership(request)) {
-          if (catalog.getUnpublishedMove() != null) {
-            Objects.requireNonNull(driver).onChangeRefused();
-          }
+          
           catalog.checkNoUnpublishedMove();
           if (change instanceof AbandonGroupsRequest abandon) {
             Objects.requireNonNull(driver).getRecovery().finishWithoutGroups(abandon.groupIds());
@@ -157,8 +163,9 @@ public final class Controller implements StateMachine, RequestHandler {
   @Override
   public boolean apply(int commandType, ByteBuf body, long position, long timestampMs) {
     switch (commandType) {
-      case GrowthStep.COMMAND_TYPE -> applyStep(GrowthStep.decode(body));
-      case MetadataRecovery.ADOPTION_COMMAND_TYPE ->
+      case CatalogStep.COMMAND_TYPE -> applyStep(CatalogStep.decode(body));
+      case ShardStep.COMMAND_TYPE -> applyShardStep(ShardStep.decode(body));
+case MetadataRecovery.ADOPTION_COMMAND_TYPE ->
           catalog.adoptMetadata(ClusterMetadata.decode(body));
       case Relocation.COMMAND_TYPE -> catalog.applyRelocation(Relocation.decode(body));
       case GroupBudgets.COMMAND_TYPE -> catalog.getBudgets().readBudget(body);
@@ -180,13 +187,13 @@ public final class Controller implements StateMachine, RequestHandler {
 
   @Override
   public void onLeadershipGained() {
-    driver = new GrowthDriver(catalog, log, proposer, clock);
+    driver = new OperationDriver(catalog, log, proposer, clock);
   }
 
   @Override
   public void onLeadershipLost() {
     if (driver != null) {
-      driver.getGate().failChanges();
+      driver.getReassignments().failRequests();
     }
     driver = null;
     proposer.failPendingRequests();
@@ -200,6 +207,7 @@ public final class Controller implements StateMachine, RequestHandler {
     builder.addSection(CHECKPOINT_SECTION, section);
     catalog.getBudgets().captureCheckpoint(builder);
     catalog.getHistory().captureCheckpoint(builder);
+catalog.getShards().captureCheckpoint(builder);
   }
 
   @Override
@@ -238,16 +246,10 @@ public final class Controller implements StateMachine, RequestHandler {
             && Objects.requireNonNullElse(alter.minRetentionMs(), 0L) > 0)) {
       checkMinRetentionSupport();
     }
-    Runnable proposal = () -> proposer.proposeRequest(request, request.type().getCode(), change);
     if (change instanceof RaiseQueueCountRequest raise) {
-      Objects.requireNonNull(driver)
-          .getGate()
-          .submitSplit(
-              raise,
-              proposal,
-              failure -> request.sendError(failure.getErrorCode(), failure.getMessage()));
+      Objects.requireNonNull(driver).getReassignments().submitSplit(request, raise);
     } else {
-      proposal.run();
+      proposer.proposeRequest(request, request.type().getCode(), change);
     }
   }
 
@@ -271,15 +273,26 @@ public final class Controller implements StateMachine, RequestHandler {
     }
   }
 
-  private void applyStep(GrowthStep step) {
-    String refusal = null;
+  private void applyStep(CatalogStep step) {
     try {
       catalog.applyStep(step);
+    } catch (PomeloException _) {
+      // A limit has refused a move that release 0.3.0 proposed. It is planned again with shards.
+    }
+    if (driver != null) {
+      driver.onStepApplied();
+    }
+  }
+
+  private void applyShardStep(ShardStep step) {
+    String refusal = null;
+    try {
+      catalog.applyShardStep(step);
     } catch (PomeloException e) {
       refusal = e.getMessage();
     }
     if (driver != null) {
-      driver.onStepApplied(step, refusal);
+      driver.getReassignments().onStepApplied(step, refusal);
     }
   }
 
@@ -314,6 +327,10 @@ public final class Controller implements StateMachine, RequestHandler {
     driver.getRecovery().checkGroupRecoverable(report.groupId());
     if (log.getFormatVersion() >= FormatVersion.V2) {
       catalog.getBudgets().proposeBudget(report, proposer);
+    }
+    if (getMetadata().getShards().isEnabled() && report.formatVersion() < FormatVersion.V4) {
+      // Its replicas could drop the shards, or be unable to read each other's checkpoints.
+      throw new PomeloException(ErrorCode.METADATA_STALE, "group " + report.groupId() + " gets no metadata until it has format version 4");
     }
     if (!synchronization.requestsConfirmation()) {
       watches.addWatch(request, watch, report.groupId());

@@ -1,5 +1,7 @@
 package io.pomelo.server;
 
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.Broker;
 import io.pomelo.controller.Controller;
@@ -84,7 +86,7 @@ public final class NodeReplicas {
         new GroupRemovalGuard(
             groupId,
             () -> getBroker().getMetadata(),
-            update -> getBroker().proposeMetadataUpdate(update),
+            this::proposeMetadataUpdate,
             () -> getBroker().getQueues().getExclusion().isExcluded(),
             () -> getBroker().getQueues().getExclusion().proposeExclusion());
     synchronizer =
@@ -105,6 +107,13 @@ public final class NodeReplicas {
                 () -> getBroker().getQueues().getConfirmation().needsProposal(),
                 () -> getBroker().getQueues().getConfirmation().proposeConfirmation()),
             guard);
+  }
+
+  /** Another group may offer shards before all replicas of this one can store them. */
+  private void proposeMetadataUpdate(MetadataUpdate update) {
+    if (update.shards() == null || broker.getFormatVersion() >= FormatVersion.V4) {
+      getBroker().proposeMetadataUpdate(update);
+    }
   }
 
   private void addReplica(int groupId, Replica<?> replica) {
@@ -163,7 +172,7 @@ public final class NodeReplicas {
     getBroker().getConsumers().getSynchronizer().poll(requestSender);
 
     getBroker().getBudgets().sendReport(nodeId, requestSender);
-    findController().ifPresent(controller -> controller.requestReservations(requestSender));
+    findController().ifPresent(controller -> controller.sendRequests(requestSender));
     balancer.poll();
     replicas.forEach(Replica::poll);
     witnesses.poll();

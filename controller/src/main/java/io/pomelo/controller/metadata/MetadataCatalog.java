@@ -44,10 +44,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The controller's replicated state: the metadata, id counters and recent operations' results.
  *
- * <p>The version that moves a group's queues is given to that group alone until it has applied the
- * seal. Whoever has the version thus knows that the predecessors accept no further send, and no
- * send to a successor can be acknowledged before a later one to its predecessor. If that group is
- * down while other changes wait, the version is published with an {@link UnconfirmedSeal} instead.
+ * <p>Until the metadata has shards, commands have the effects that they had in release 0.3.0. That
+ * release gave the version which seals a group's queues to that group alone until it was applied.
  */
 public final class MetadataCatalog implements Encodable {
   static final int MAX_REMEMBERED_OPERATIONS = 10_000;
@@ -57,7 +55,8 @@ public final class MetadataCatalog implements Encodable {
   public record UnpublishedMove(int groupId, ClusterMetadata metadata) {}
 
   private final QueuePlacer placer;
-  private final TopologyEditor topologyEditor;
+  private final ShardCatalog shards;
+private final TopologyEditor topologyEditor;
   private final SequencedMap<UUID, Long> versionsByOperationId = new LinkedHashMap<>();
   private final ChangeHistory history = new ChangeHistory();
   private ClusterMetadata metadata;
@@ -75,6 +74,7 @@ public final class MetadataCatalog implements Encodable {
       int nextTopicId) {
     this.metadata = metadata;
     this.placer = placer;
+shards = new ShardCatalog(placer);
     this.topologyEditor = topologyEditor;
     this.nextTopicId = nextTopicId;
   }
@@ -142,18 +142,18 @@ public final class MetadataCatalog implements Encodable {
     return placer.getBudgets();
   }
 
-  /** Returns what {@code raise} would change now; nothing if applying it would refuse it. */
-  public List<LayoutChange> planSplit(RaiseQueueCountRequest raise) {
-    TopicMetadata topic = metadata.findTopic(raise.name());
-    return topic == null || raise.queueCount() <= topic.getQueueCount()
-        ? List.of()
-        : planChanges(copy -> List.of(copy.splitQueues(topic, raise.queueCount(), metadata)));
+  public ShardCatalog getShards() {
+    return shards;
   }
 
-  /** The same as {@link #planSplit}, for the move of one group's queues. */
-  public List<LayoutChange> planMove(int groupId) {
-    return planChanges(
-        copy -> copy.moveQueues(groupId, topologyEditor.getRebalanceVersion(), metadata));
+  /** Returns the metadata after {@code raise}; the current one if applying it would refuse it. */
+  public ClusterMetadata previewSplit(RaiseQueueCountRequest raise) {
+    return previewChange(copy -> copy.splitQueues(metadata, metadata.getTopic(raise.name()), raise.queueCount()));
+  }
+
+  /** The same as {@link #previewSplit}, for a step. */
+  public ClusterMetadata previewStep(ShardStep step) {
+    return previewChange(copy -> copy.applyStep(metadata, step));
   }
 
   public @Nullable UnpublishedMove getUnpublishedMove() {
@@ -190,16 +190,15 @@ public final class MetadataCatalog implements Encodable {
           case ChangeCredentialRequest credential ->
               CredentialEditor.applyChange(metadata, credential);
           case AddGroupRequest add -> topologyEditor.addGroup(metadata, add);
-          case RebalanceRequest _ -> topologyEditor.divideHashes(metadata, metadata.getGroups());
+          case RebalanceRequest _ -> requestRebalance();
           case AbandonGroupsRequest abandon -> {
             checkAbandonment(abandon.groupIds());
-            yield abandonGroups(abandon.groupIds(), placer, topologyEditor);
+            yield abandonGroups(abandon.groupIds(), placer, shards, topologyEditor);
           }
-          case SetGroupStatusRequest set ->
-              topologyEditor.setGroupStatus(metadata, set.groupId(), set.status());
+          case SetGroupStatusRequest set -> setGroupStatus(set);
         };
     if (formatVersion >= FormatVersion.V3
-        && (change instanceof RebalanceRequest || change instanceof SetGroupStatusRequest)
+        && !metadata.getShards().isEnabled() && (change instanceof RebalanceRequest || change instanceof SetGroupStatusRequest)
         && placer.colocateTopics(metadata)
         && metadata.getVersion() == previousVersion) {
       // The pending moves are computed once for each version.
@@ -235,10 +234,10 @@ public final class MetadataCatalog implements Encodable {
    *
    * @throws PomeloException if a move exceeds a limit; the state is then unchanged
    */
-  public void applyStep(GrowthStep step) {
+  public void applyStep(CatalogStep step) {
     boolean isPublication =
-        step.action() == GrowthStep.Action.PUBLISH_MOVE
-            || step.action() == GrowthStep.Action.PUBLISH_UNCONFIRMED_MOVE;
+        step.action() == CatalogStep.Action.PUBLISH_MOVE
+            || step.action() == CatalogStep.Action.PUBLISH_UNCONFIRMED_MOVE;
     if (step.baseVersion() != metadata.getVersion() || isPublication != (unpublishedMove != null)) {
       return;
     }
@@ -265,10 +264,7 @@ public final class MetadataCatalog implements Encodable {
       }
       case CONFIRM_SEAL -> metadata = metadata.changeUnconfirmedSeal(null);
       case BEGIN_GENERATION ->
-          metadata =
-              metadata.skipToVersion(
-                  RestoreGeneration.getFirstValue(
-                      (long) step.ids().getFirst() << Short.SIZE | step.ids().getLast()));
+          metadata = ShardCatalog.cancelEarlierMoves(metadata.skipToVersion(RestoreGeneration.getFirstValue((long) step.ids().getFirst() << Short.SIZE | step.ids().getLast())));
       case REMOVE_RANGES -> metadata = removeRanges(step.ids());
       case SET_CONTROLLER_NODES ->
           metadata = metadata.changeTopology(metadata.getNodes(), metadata.getGroups(), step.ids());
@@ -276,9 +272,20 @@ public final class MetadataCatalog implements Encodable {
     }
   }
 
+  /**
+   * Applies {@code step} unless it is outdated.
+   *
+   * @throws PomeloException if it exceeds a limit; the state is then unchanged
+   */
+  public void applyShardStep(ShardStep step) {
+    if (unpublishedMove == null) {
+      metadata = shards.applyStep(metadata, step);
+    }
+  }
+
   public void applyRelocation(Relocation relocation) {
     if (unpublishedMove == null) {
-      metadata = relocation.applyTo(metadata);
+      metadata = ShardCatalog.cancelEarlierMoves(relocation.applyTo(metadata));
     }
   }
 
@@ -296,16 +303,17 @@ public final class MetadataCatalog implements Encodable {
     topologyEditor.adoptTopology(metadata.getTopology(), newer.getTopology());
     unpublishedMove = null;
     metadata = newer;
+shards.onMetadataAdopted(newer);
   }
 
   /** Throws what an abandonment of {@code groupIds} would throw, and changes nothing. */
   void checkAbandonment(List<Integer> groupIds) {
-    var _ = abandonGroups(groupIds, placer.createCopy(), new TopologyEditor());
+    var _ = abandonGroups(groupIds, placer.createCopy(), shards.createCopy(), new TopologyEditor());
   }
 
   /** Takes all steps of a removal at once, since the groups will confirm none of them. */
   private ClusterMetadata abandonGroups(
-      List<Integer> groupIds, QueuePlacer queuePlacer, TopologyEditor editor) {
+      List<Integer> groupIds, QueuePlacer queuePlacer, ShardCatalog shardCatalog, TopologyEditor editor) {
     ClusterMetadata next = metadata;
     UnconfirmedSeal seal = next.getUnconfirmedSeal();
     if (seal != null && groupIds.contains(seal.groupId())) {
@@ -314,9 +322,12 @@ public final class MetadataCatalog implements Encodable {
     for (int groupId : groupIds) {
       next = editor.setGroupStatus(next, groupId, GroupStatus.DRAINING);
     }
-    for (int groupId : groupIds) {
-      next =
-          next.changeLayouts(queuePlacer.moveQueues(groupId, editor.getRebalanceVersion(), next));
+    if (next.getShards().isEnabled()) {
+      next = shardCatalog.abandonGroups(next, groupIds);
+    } else {
+      for (int groupId : groupIds) {
+        next = next.changeLayouts(queuePlacer.moveQueues(groupId, editor.getRebalanceVersion(), next));
+      }
     }
     next = next.removeSealedRanges(range -> groupIds.contains(range.groupId()));
     for (int groupId : groupIds) {
@@ -334,13 +345,26 @@ public final class MetadataCatalog implements Encodable {
     return next.changeTopology(remaining.nodes(), remaining.groups(), controllerNodeIds);
   }
 
-  private List<LayoutChange> planChanges(Function<QueuePlacer, List<LayoutChange>> change) {
+  private ClusterMetadata previewChange(Function<ShardCatalog, ClusterMetadata> change) {
     try {
-      return change.apply(placer.createCopy());
+      return change.apply(shards.createCopy());
     } catch (PomeloException _) {
       // Only apply may refuse a change, because a deposed leader's state can be outdated.
-      return List.of();
+      return metadata;
     }
+  }
+
+  private ClusterMetadata requestRebalance() {
+    if (!metadata.getShards().isEnabled()) {
+      return topologyEditor.divideHashes(metadata, metadata.getGroups());
+    }
+    shards.requestRebalance();
+    return metadata;
+  }
+
+  private ClusterMetadata setGroupStatus(SetGroupStatusRequest request) {
+    ClusterMetadata next = topologyEditor.setGroupStatus(metadata, request.groupId(), request.status());
+    return next.getShards().isEnabled() && next.getVersion() != metadata.getVersion() ? shards.applyGroupStatus(next, request.groupId()) : next;
   }
 
   private ClusterMetadata createTopic(CreateTopicRequest request) {
@@ -349,8 +373,12 @@ public final class MetadataCatalog implements Encodable {
           ErrorCode.TOPIC_EXISTS, "topic '" + request.name() + "' already exists");
     }
     Limits.checkLimit("cluster topic count", metadata.getTopicCount() + 1L, MAX_TOPICS, "topics");
-    List<QueueRange> ranges = placer.placeQueues(nextTopicId, request.queueCount(), metadata);
-    return metadata.createTopic(nextTopicId++, request.name(), request.config(), ranges);
+    ClusterMetadata next =
+        metadata.getShards().isEnabled()
+            ? shards.createTopic(metadata, nextTopicId, request)
+            : metadata.createTopic(nextTopicId, request.name(), request.config(), placer.placeQueues(nextTopicId, request.queueCount(), metadata));
+    nextTopicId++;
+    return next;
   }
 
   private ClusterMetadata raiseQueueCount(TopicMetadata topic, int queueCount) {
@@ -360,9 +388,8 @@ public final class MetadataCatalog implements Encodable {
           "topic '%s' has %d queues, which cannot be lowered to %d"
               .formatted(topic.name(), topic.getQueueCount(), queueCount));
     }
-    return queueCount == topic.getQueueCount()
-        ? metadata
-        : metadata.changeLayouts(List.of(placer.splitQueues(topic, queueCount, metadata)));
+    if (queueCount == topic.getQueueCount()) { return metadata; }
+return metadata.getShards().isEnabled() ? shards.splitQueues(metadata, topic, queueCount) : metadata.changeLayouts(List.of(placer.splitQueues(topic, queueCount, metadata)));
   }
 
   private ClusterMetadata deleteTopic(DeleteTopicRequest request, int formatVersion) {

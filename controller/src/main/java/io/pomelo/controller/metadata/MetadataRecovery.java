@@ -191,10 +191,10 @@ public final class MetadataRecovery {
     } else if (isPending()) {
       proposalPosition =
           proposer.proposeCommand(
-              GrowthStep.COMMAND_TYPE,
-              new GrowthStep(
+              CatalogStep.COMMAND_TYPE,
+              new CatalogStep(
                   metadata.getVersion(),
-                  GrowthStep.Action.BEGIN_GENERATION,
+                  CatalogStep.Action.BEGIN_GENERATION,
                   List.of((int) (generation >>> Short.SIZE), (int) (generation & 0xffff))));
     }
   }

@@ -145,13 +145,16 @@ final class TopologyEditor implements Encodable {
     checkArgument(
         groups.stream().anyMatch(GroupMetadata::isActive),
         "group " + groupId + " is the last active group; add another before removing it");
-    return divideHashes(metadata, groups);
+    if (!metadata.getShards().isEnabled()) {
+      return divideHashes(metadata, groups);
+    }
+    return groups.equals(metadata.getGroups()) ? metadata : metadata.changeTopology(metadata.getNodes(), groups, metadata.getControllerNodeIds());
   }
 
   /**
-   * Gives each active one of {@code groups} an equal, contiguous hash range. That moves more keys
-   * than necessary, which costs nothing since no data moves, and keeps the metadata small.
-   */
+   * Gives each active one of {@code groups} an equal, contiguous hash range, as release 0.3.0
+ * does. A difference from the current owners later makes the shards rebalance.
+ */
   ClusterMetadata divideHashes(ClusterMetadata metadata, List<GroupMetadata> groups) {
     int activeCount = (int) groups.stream().filter(GroupMetadata::isActive).count();
     List<GroupMetadata> divided = new ArrayList<>();

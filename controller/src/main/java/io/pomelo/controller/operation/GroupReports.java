@@ -1,5 +1,8 @@
 package io.pomelo.controller.operation;
 
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.move.MoveReport;
+import org.jspecify.annotations.Nullable;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.GrowthWait;
@@ -69,6 +72,20 @@ final class GroupReports {
   boolean hasFinishedRanges() {
     return entriesByGroupId.values().stream()
         .anyMatch(entry -> !entry.finishedQueueIds().isEmpty());
+  }
+
+  boolean supportsShards(int groupId) {
+    return matchesEntry(groupId, entry -> entry.report().formatVersion() >= FormatVersion.V4);
+  }
+
+  @Nullable MoveReport findMoveReport(int groupId, long moveId) {
+    Entry entry = entriesByGroupId.get(groupId);
+    return entry == null ? null : entry.report().moves().stream().filter(move -> move.moveId() == moveId).findFirst().orElse(null);
+  }
+
+  int countGivenUpQueues(int groupId) {
+    Entry entry = entriesByGroupId.get(groupId);
+    return entry == null ? 0 : entry.report().givenUpQueueCount();
   }
 
   List<GrowthWait> listWaits(int groupId) {

@@ -1,5 +1,9 @@
 package io.pomelo.controller.operation;
 
+import io.pomelo.controller.metadata.ShardCatalog;
+import io.pomelo.controller.metadata.ShardStep;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.ShardMove;
 import io.pomelo.controller.metadata.MetadataCatalog;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
@@ -20,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Changes pass one at a time, so that each is planned on the result of the one before.
  */
-public final class LayoutGate {
+final class LayoutGate {
   private static final int MAX_WAITING_CHANGES = 1024;
 
   /** Below a client's request timeout, so that the client learns the cause. */
@@ -29,12 +33,11 @@ public final class LayoutGate {
   /** A proposed change that apply refuses creates no version to wait for. */
   private static final long APPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private record Change(
-      Supplier<List<LayoutChange>> planner,
-      int sourceGroupId,
-      Runnable proposal,
-      Consumer<PomeloException> failureHandler,
-      long deadlineNanos) {}
+  /**
+   * @param planner returns the metadata after the change
+   * @param splitTopicName the topic whose moves must end first; null for a {@link ShardStep}
+   */
+  private record Change(Supplier<ClusterMetadata> planner, @Nullable String splitTopicName, Runnable proposal, Consumer<PomeloException> failureHandler, long deadlineNanos) {}
 
   private final MetadataCatalog catalog;
   private final Clock clock;
@@ -42,7 +45,7 @@ public final class LayoutGate {
   private @Nullable ReservationRound round;
   private long proposedBaseVersion;
   private long applyDeadlineNanos;
-  private boolean isLastProposalMove;
+  private boolean isLastProposalStep;
 
   LayoutGate(MetadataCatalog catalog, Clock clock) {
     this.catalog = catalog;
@@ -52,31 +55,48 @@ public final class LayoutGate {
   /**
    * Calls {@code proposal}, or {@code failureHandler} if either a group or the proposal refuses.
    */
-  public void submitSplit(
+  void submitSplit(
       RaiseQueueCountRequest raise, Runnable proposal, Consumer<PomeloException> failureHandler) {
     if (changes.size() >= MAX_WAITING_CHANGES) {
       throw new PomeloException(
           ErrorCode.OVERLOADED, MAX_WAITING_CHANGES + " changes of queue counts are waiting");
     }
-    submitChange(
-        () -> catalog.planSplit(raise), ReservationRound.NO_SOURCE, proposal, failureHandler);
+    submitChange(() -> catalog.previewSplit(raise), raise.name(), proposal, failureHandler);
   }
 
-  /** The same as {@link #submitSplit}, for the move of one group's queues. */
-  void submitMove(int groupId, Runnable proposal, Consumer<PomeloException> failureHandler) {
-    submitChange(() -> catalog.planMove(groupId), groupId, proposal, failureHandler);
+  /** The same as {@link #submitSplit}, for a step that opens queues. */
+  void submitStep(ShardStep step, Runnable proposal, Consumer<PomeloException> failureHandler) {
+    submitChange(() -> catalog.previewStep(step), null, proposal, failureHandler);
   }
 
-  public void poll(NodeRequestSender sender) {
+  /** Returns whether no change waits, and none is being applied. */
+  boolean isEmpty() {
+    return changes.isEmpty() && !isApplyPending();
+  }
+
+  boolean awaitsEndOfMove(ShardMove move) {
+    Change change = changes.peek();
+    return change != null && listBlockingMoves(change).contains(move);
+  }
+
+  void poll(NodeRequestSender sender) {
     Change change = changes.peek();
     long nowNanos = clock.getMonotonicNanos();
-    if (change == null
-        || (catalog.getMetadata().getVersion() == proposedBaseVersion
-            && nowNanos - applyDeadlineNanos < 0)) {
+    if (change == null || isApplyPending()) {
+      return;
+    }
+    List<ShardMove> blockingMoves = listBlockingMoves(change);
+    if (!blockingMoves.isEmpty()) {
+      if (nowNanos - change.deadlineNanos() >= 0) {
+        ShardMove move = blockingMoves.getFirst();
+        changes.remove().failureHandler().accept(new PomeloException(ErrorCode.OVERLOADED,
+            "the split waits until groups %d and %d have ended the move of shard %d".formatted(move.sourceGroupId(), move.targetGroupId(), move.shardId())));
+        round = null;
+      }
       return;
     }
     if (round == null) {
-      round = new ReservationRound(catalog, clock, change.planner().get(), change.sourceGroupId());
+      round = new ReservationRound(catalog, clock, change.planner().get());
     }
     List<Integer> awaitedGroupIds = round.listAwaitedGroupIds();
     PomeloException failure = round.getRefusal();
@@ -102,44 +122,38 @@ public final class LayoutGate {
   }
 
   /**
-   * Ends the wait for the version of a move that had no effect. Otherwise only another change would
+   * Ends the wait for the version of a step that had no effect. Otherwise only another change would
    * end it, and that change would outdate the next attempt too.
    */
-  void onMoveIgnored() {
-    if (isLastProposalMove) {
+  void onStepApplied() { if (isLastProposalStep) {
       applyDeadlineNanos = clock.getMonotonicNanos();
     }
   }
 
   /** Fails the changes that are not proposed yet, when leadership is lost. */
-  public void failChanges() {
+  void failChanges() {
     PomeloException failure =
         new PomeloException(ErrorCode.NOT_LEADER, "the node no longer leads the controller");
     changes.forEach(change -> change.failureHandler().accept(failure));
   }
 
-  private void submitChange(
-      Supplier<List<LayoutChange>> planner,
-      int sourceGroupId,
-      Runnable proposal,
-      Consumer<PomeloException> failureHandler) {
-    if (catalog.getBudgets().isEmpty()) {
-      proposal.run();
-    } else {
-      changes.add(
-          new Change(
-              planner,
-              sourceGroupId,
-              proposal,
-              failureHandler,
-              clock.getMonotonicNanos() + RESERVATION_TIMEOUT_NANOS));
-    }
+  private void submitChange(Supplier<ClusterMetadata> planner, @Nullable String splitTopicName, Runnable proposal, Consumer<PomeloException> failureHandler) {
+    changes.add(new Change(planner, splitTopicName, proposal, failureHandler, clock.getMonotonicNanos() + RESERVATION_TIMEOUT_NANOS));
+  }
+
+  private boolean isApplyPending() {
+    return catalog.getMetadata().getVersion() == proposedBaseVersion && clock.getMonotonicNanos() - applyDeadlineNanos < 0;
+  }
+
+  private List<ShardMove> listBlockingMoves(Change change) {
+    String name = change.splitTopicName();
+    return name == null ? List.of() : ShardCatalog.listMovesOfTopic(catalog.getMetadata(), name);
   }
 
   private @Nullable PomeloException proposeChange(Change change) {
     proposedBaseVersion = catalog.getMetadata().getVersion();
     applyDeadlineNanos = clock.getMonotonicNanos() + APPLY_TIMEOUT_NANOS;
-    isLastProposalMove = change.sourceGroupId() != ReservationRound.NO_SOURCE;
+    isLastProposalStep = change.splitTopicName() == null;
     try {
       change.proposal().run();
       return null;

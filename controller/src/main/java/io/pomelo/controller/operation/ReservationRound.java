@@ -3,83 +3,81 @@ package io.pomelo.controller.operation;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.controller.metadata.MetadataCatalog;
 import io.pomelo.protocol.Clock;
-import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
-import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.memory.QueueReservation;
 import io.pomelo.protocol.memory.ReserveQueuesRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.LayoutChange;
-import io.pomelo.protocol.metadata.NodeMetadata;
-import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.ShardMove;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-
 /**
- * Reserves, in each broker group that has a memory budget, the subscriptions' memory for the queues
- * that some layout changes open there. The source of a move answers first, since its subscriptions
- * move with the queues.
+ * Reserves the subscriptions' memory for the queues that a change adds to each broker group. The
+ * source of a move answers first, since its subscriptions move with the queues.
  */
 final class ReservationRound {
-  static final int NO_SOURCE = -1;
+  private static final int NO_SOURCE = -1;
 
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  private final ClusterMetadata metadata;
-  private final Clock clock;
-  private final int sourceGroupId;
-  private final Map<Integer, GroupCall> callsByGroupId = new TreeMap<>();
+  private final long baseVersion;
+  private final Map<Integer, Map<Integer, Integer>> queueCountsByGroupAndTopic = new TreeMap<>();
+  private final Map<Integer, LeaderCall> callsByGroupId = new TreeMap<>();
   private final Map<Integer, Integer> movedSubscriptionCountsByTopicId = new HashMap<>();
-  private @Nullable PomeloException refusal;
+  private int sourceGroupId = NO_SOURCE;
 
-  ReservationRound(
-      MetadataCatalog catalog, Clock clock, List<LayoutChange> changes, int sourceGroupId) {
-    metadata = catalog.getMetadata();
-    this.clock = clock;
-    this.sourceGroupId = sourceGroupId;
-    for (LayoutChange change : changes) {
-      int topicId = metadata.getTopic(change.topicName()).topicId();
-      for (QueueRange range : change.ranges()) {
-        if (catalog.getBudgets().hasBudget(range.groupId())) {
-          callsByGroupId
-              .computeIfAbsent(range.groupId(), GroupCall::new)
-              .queueCountsByTopicId
-              .merge(topicId, range.isSealed() ? 0 : range.queueCount(), Integer::sum);
-        }
+  /** {@code next} is what the catalog's metadata becomes by the change. */
+  ReservationRound(MetadataCatalog catalog, Clock clock, ClusterMetadata next) {
+    ClusterMetadata metadata = catalog.getMetadata();
+    baseVersion = metadata.getVersion();
+    for (TopicMetadata topic : next.listTopicsChangedAfter(baseVersion)) {
+      topic.queueRanges().stream()
+          .filter(range -> range.openedVersion() > baseVersion)
+          .forEach(range -> addQueues(range.groupId(), topic.topicId(), range.queueCount()));
+    }
+    ShardMove move = next.getShards().findMove(baseVersion + 1);
+    if (move != null) {
+      sourceGroupId = move.sourceGroupId();
+      move.mappings().forEach(mapping -> addQueues(sourceGroupId, mapping.topicId(), 0));
+      // A reservation replaces its topic's previous one, which another move may still need.
+      next.getShards().moves().stream()
+          .filter(other -> other.isPending() && other.targetGroupId() == move.targetGroupId())
+          .flatMap(other -> other.mappings().stream())
+          .forEach(mapping -> addQueues(move.targetGroupId(), mapping.topicId(), mapping.sourceRange().queueCount()));
+    }
+    for (int groupId : queueCountsByGroupAndTopic.keySet()) {
+      if (catalog.getBudgets().hasBudget(groupId)) {
+        callsByGroupId.put(groupId, new LeaderCall(metadata.listGroupNodes(groupId), clock, body -> readResponse(groupId, body)));
       }
     }
   }
 
   /** Returns the groups that have not reserved yet. */
   List<Integer> listAwaitedGroupIds() {
-    return callsByGroupId.values().stream()
-        .filter(call -> !call.isReserved)
-        .map(call -> call.groupId)
-        .toList();
+    return callsByGroupId.entrySet().stream().filter(entry -> !entry.getValue().isAnswered()).map(Map.Entry::getKey).toList();
   }
 
   @Nullable PomeloException getRefusal() {
-    return refusal;
+    return callsByGroupId.values().stream().flatMap(call -> Stream.ofNullable(call.getRefusal())).findFirst().orElse(null);
   }
 
   /** Sends the requests that are due. */
   void sendRequests(NodeRequestSender sender) {
-    GroupCall source = callsByGroupId.get(sourceGroupId);
-    if (source != null && !source.isReserved) {
-      source.sendIfDue(sender);
-    } else {
-      callsByGroupId.values().forEach(call -> call.sendIfDue(sender));
-    }
+    LeaderCall source = callsByGroupId.get(sourceGroupId);
+    callsByGroupId.forEach(
+        (groupId, call) -> {
+          if (source == null || source.isAnswered() || groupId == sourceGroupId) {
+            call.sendIfDue(sender, FrameType.RESERVE_QUEUES, () -> createRequest(groupId));
+          }
+        });
   }
 
   /**
@@ -87,87 +85,36 @@ final class ReservationRound {
    * or deletion.
    */
   void releaseReservations(NodeRequestSender sender) {
-    for (GroupCall call : callsByGroupId.values()) {
-      sender.sendRequest(
-          call.getNodeId(),
-          FrameType.RESERVE_QUEUES,
-          new ReserveQueuesRequest(
-              call.queueCountsByTopicId.keySet().stream()
-                  .map(topicId -> new QueueReservation(topicId, metadata.getVersion(), 0, 0))
-                  .toList()),
-          NodeRequestSender.IGNORE_OUTCOME);
-    }
+    callsByGroupId.forEach(
+        (groupId, call) ->
+            sender.sendRequest(
+                call.getNodeId(), FrameType.RESERVE_QUEUES, createRelease(getQueueCounts(groupId).keySet(), baseVersion), NodeRequestSender.IGNORE_OUTCOME));
   }
 
-  private final class GroupCall implements NodeRequestSender.Callback {
-    final int groupId;
-    final Map<Integer, Integer> queueCountsByTopicId = new TreeMap<>();
-    boolean isReserved;
-    private boolean isInFlight;
-    private boolean wasRedirected;
-    private int nodeIndex;
-    private long nextRequestNanos = clock.getMonotonicNanos();
+  static ReserveQueuesRequest createRelease(Collection<Integer> topicIds, long baseVersion) {
+    return new ReserveQueuesRequest(topicIds.stream().map(topicId -> new QueueReservation(topicId, baseVersion, 0, 0)).toList());
+  }
 
-    GroupCall(int groupId) {
-      this.groupId = groupId;
-    }
+  private void addQueues(int groupId, int topicId, int queueCount) {
+    getQueueCounts(groupId).merge(topicId, queueCount, Integer::sum);
+  }
 
-    int getNodeId() {
-      List<NodeMetadata> nodes = metadata.listGroupNodes(groupId);
-      return nodes.get(nodeIndex % nodes.size()).nodeId();
-    }
+  private Map<Integer, Integer> getQueueCounts(int groupId) {
+    return queueCountsByGroupAndTopic.computeIfAbsent(groupId, _ -> new TreeMap<>());
+  }
 
-    void sendIfDue(NodeRequestSender sender) {
-      if (isReserved || clock.getMonotonicNanos() - nextRequestNanos < 0) {
-        return;
-      }
-      nodeIndex += isInFlight ? 1 : 0;
-      isInFlight = true;
-      nextRequestNanos = clock.getMonotonicNanos() + RESPONSE_TIMEOUT_NANOS;
-      List<QueueReservation> reservations = new ArrayList<>();
-      queueCountsByTopicId.forEach(
-          (topicId, queueCount) ->
-              reservations.add(
-                  new QueueReservation(
-                      topicId,
-                      metadata.getVersion(),
-                      queueCount,
-                      movedSubscriptionCountsByTopicId.getOrDefault(topicId, 0))));
-      sender.sendRequest(
-          getNodeId(), FrameType.RESERVE_QUEUES, new ReserveQueuesRequest(reservations), this);
-    }
+  private ReserveQueuesRequest createRequest(int groupId) {
+    List<QueueReservation> reservations = new ArrayList<>();
+    getQueueCounts(groupId).forEach(
+        (topicId, queueCount) ->
+            reservations.add(new QueueReservation(topicId, baseVersion, queueCount, movedSubscriptionCountsByTopicId.getOrDefault(topicId, 0))));
+    return new ReserveQueuesRequest(reservations);
+  }
 
-    @Override
-    public void onResponse(ByteBuf body) {
-      isReserved = true;
-      if (groupId == sourceGroupId) {
-        Iterator<Integer> counts = Wire.readList(body, Wire::readVarInt).iterator();
-        queueCountsByTopicId
-            .keySet()
-            .forEach(topicId -> movedSubscriptionCountsByTopicId.put(topicId, counts.next()));
-      }
-    }
-
-    @Override
-    public void onFailure(ErrorCode errorCode, ErrorResponse error) {
-      if (errorCode == ErrorCode.LIMIT_EXCEEDED) {
-        refusal = new PomeloException(errorCode, error.message());
-      }
-      isInFlight = false;
-      int leaderIndex =
-          metadata.listGroupNodes(groupId).stream()
-              .map(NodeMetadata::nodeId)
-              .toList()
-              .indexOf(error.leaderId());
-      // Two nodes may name each other during an election, so only one redirect in a row is
-      // immediate.
-      wasRedirected = leaderIndex >= 0 && !wasRedirected;
-      if (leaderIndex >= 0) {
-        nodeIndex = leaderIndex;
-      } else if (errorCode != ErrorCode.METADATA_STALE) {
-        nodeIndex++;
-      }
-      nextRequestNanos = clock.getMonotonicNanos() + (wasRedirected ? 0 : RETRY_DELAY_NANOS);
+  private void readResponse(int groupId, ByteBuf body) {
+    if (groupId == sourceGroupId) {
+      Iterator<Integer> counts = Wire.readList(body, Wire::readVarInt).iterator();
+      getQueueCounts(groupId).keySet().forEach(topicId -> movedSubscriptionCountsByTopicId.put(topicId, counts.next()));
     }
   }
 }

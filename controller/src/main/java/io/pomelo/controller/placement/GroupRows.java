@@ -1,5 +1,6 @@
 package io.pomelo.controller.placement;
 
+import java.util.Objects;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.memory.MemoryUse;
@@ -70,7 +71,7 @@ public final class GroupRows {
 
   private int findFreeRows(int minRow, int count, long rowLimit) {
     int row = minRow;
-    for (Map.Entry<Integer, Integer> used : endRowsByFirstRow.entrySet()) {
+    for (Map.Entry<Integer, Integer> used : endRowsByFirstRow.tailMap(Objects.requireNonNullElse(endRowsByFirstRow.floorKey(minRow), minRow)).entrySet()) {
       if (used.getKey() >= row + count) {
         break;
       }

@@ -1,5 +1,7 @@
 package io.pomelo.controller.placement;
 
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.LayoutEditor;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Limits;
@@ -100,13 +102,18 @@ public final class QueueIdAllocator implements Encodable {
     }
   }
 
+  /** Returns the ranges whose ids the moves hold in the groups that do not own their queues. */
+  private static Stream<QueueRange> streamReservedRanges(ClusterMetadata metadata) {
+    return metadata.getShards().moves().stream().flatMap(move -> move.mappings().stream().map(mapping -> move.isPending() ? move.getTargetRange(mapping) : mapping.sourceRange()));
+  }
+
   /** Starts the allocations of the change that makes the version after {@code metadata}. */
   Allocation beginAllocation(ClusterMetadata metadata) {
     return new Allocation(metadata);
   }
 
   /** Uses no id before {@link #commitIds}, so that a refused change has no effect. */
-  final class Allocation {
+  final class Allocation implements LayoutEditor.QueueIdSource {
     private final Map<Integer, Integer> nextQueueIds = new TreeMap<>(nextQueueIdsByGroup);
     private final Map<Integer, Integer> openCountsByGroup = new HashMap<>();
 
@@ -131,8 +138,8 @@ public final class QueueIdAllocator implements Encodable {
       }
       for (TopicMetadata topic : metadata.listTopics()) {
         topic.queueRanges().forEach(this::countOpenRange);
-        topic.sealedRanges().forEach(this::countRange);
-      }
+        topic.sealedRanges().forEach(this::countRange); }
+streamReservedRanges(metadata).forEach(this::countOpenRange);
     }
 
     QueueRange allocateRange(HashShare share, int queueCount) {
@@ -149,6 +156,18 @@ public final class QueueIdAllocator implements Encodable {
       }
       countOpenRange(range);
       return range;
+    }
+
+    @Override
+    public int allocateIds(int groupId, int queueCount) {
+      return allocateRange(new HashShare(groupId, HashRange.ALL), queueCount).firstQueueId();
+    }
+
+    /** As the other overload, for a change to {@code next} that has divided existing ranges. */
+    void commitIds(ClusterMetadata next) {
+      rangeCount = (int) (next.streamTopics().mapToLong(topic -> topic.queueRanges().size() + topic.sealedRanges().size()).sum() + streamReservedRanges(next).count());
+      commitIds();
+      lastCommitted = null;
     }
 
     void countSeal(QueueRange range) {
@@ -201,7 +220,7 @@ public final class QueueIdAllocator implements Encodable {
       if (rowsByGroup.isEmpty()) {
         Stream.concat(
                 metadata.streamTopics().flatMap(topic -> topic.listAllRanges().stream()),
-                allocatedRanges.stream())
+                Stream.concat(streamReservedRanges(metadata), allocatedRanges.stream()))
             .forEach(range -> getRows(range.groupId()).addRange(range));
       }
       return getRows(groupId).findFirstQueueId(nextQueueId, queueCount, budgetBytes);

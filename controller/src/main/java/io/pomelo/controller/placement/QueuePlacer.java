@@ -25,8 +25,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Places the queues of new topics, and the successors of queues that are split or moved. A method
- * that throws has changed nothing.
+ * Places queues as release 0.3.0 does, until the metadata has shards and {@link ShardPlacer} takes
+ * over. Only commands of that release split or move. A method that throws has changed nothing.
  *
  * <p>A topic with at least one queue per group is <i>co-located</i>: it follows the current owners
  * of the routing hashes, so a key maps to the same group in all such topics, in every metadata
@@ -75,6 +75,12 @@ public final class QueuePlacer implements Encodable {
     return allocator.getBudgets();
   }
 
+  QueueIdAllocator getAllocator() { return allocator; }
+
+  Set<Integer> getColocatedTopicIds() { return colocatedTopicIds; }
+
+  List<HashShare> getOwners() { return owners; }
+
   /** Returns a copy, on which a change can be tried without taking effect. */
   public QueuePlacer createCopy() {
     ByteBuf state = Unpooled.buffer();
@@ -86,11 +92,7 @@ public final class QueuePlacer implements Encodable {
   public List<QueueRange> placeQueues(
       int topicId, int requestedQueueCount, ClusterMetadata metadata) {
     List<HashShare> targets = HashShare.listTargets(metadata.getGroups());
-    int queueCount =
-        requestedQueueCount == CreateTopicRequest.DEFAULT_QUEUE_COUNT
-            ? DEFAULT_QUEUES_PER_GROUP * targets.size()
-            : requestedQueueCount;
-    checkQueueCount(queueCount, targets.size());
+    int queueCount = resolveQueueCount(requestedQueueCount, targets.size());
     boolean isColocated = queueCount >= targets.size();
     List<HashShare> shares = isColocated ? owners : targets;
     int[] counts =
@@ -283,7 +285,14 @@ public final class QueuePlacer implements Encodable {
         .toList();
   }
 
-  private static int[] divideEvenly(int queueCount, int groupCount, int topicId) {
+  /** Returns the count that a request means, or throws LIMIT_EXCEEDED. */
+  static int resolveQueueCount(int requestedCount, int groupCount) {
+    int queueCount = requestedCount == CreateTopicRequest.DEFAULT_QUEUE_COUNT ? DEFAULT_QUEUES_PER_GROUP * groupCount : requestedCount;
+    checkQueueCount(queueCount, groupCount);
+    return queueCount;
+  }
+
+  static int[] divideEvenly(int queueCount, int groupCount, int topicId) {
     return IntStream.range(0, groupCount)
         .map(
             index ->

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * Something that keeps hash ranges from moving, or sealed queues or a group from being removed.
+ * Something that keeps shards from moving, or sealed queues or a group from being removed.
  *
  * @param topic empty unless the cause concerns one topic
  * @param description names the amount, and the consumer group, node or due time concerned
@@ -22,7 +22,11 @@ public record GrowthWait(int groupId, Cause cause, String topic, String descript
     OPEN_TRANSACTIONS,
     UNACKNOWLEDGED_MESSAGES,
     PENDING_TIMERS,
-    RETENTION;
+    RETENTION,
+FORMAT_VERSION,
+SEALED_QUEUES,
+MOVE,
+HISTORY;
 
     @Override
     public String toString() {
@@ -45,5 +49,10 @@ public record GrowthWait(int groupId, Cause cause, String topic, String descript
     Wire.writeVarInt(target, groupId);
     Wire.writeString(target.writeByte(CAUSES.indexOf(cause)), topic);
     Wire.writeString(target, description);
+  }
+
+  /** Returns whether a client of release 0.3.0 can decode the cause. */
+  boolean hasOriginalCause() {
+    return cause.compareTo(Cause.RETENTION) <= 0;
   }
 }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A broker group.
  *
- * @param hashRange the routing hashes that it owns in co-located topics once all moves are
- *     complete; null for none
+ * @param hashRange the routing hashes of its first co-located shard, or null for none. Before the
+ * metadata has shards, those that it owns once all moves are complete
  * @param initialDirectoryIds the first voters of a group that was added to a running cluster, by
  *     node id; empty for a group of the bootstrap plan
  */

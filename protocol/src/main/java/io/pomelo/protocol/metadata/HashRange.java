@@ -36,6 +36,16 @@ public record HashRange(long start, long end) implements Encodable {
         : null;
   }
 
+  /** Returns the hashes from this range's start to the end of {@code later}. */
+  public HashRange extendTo(HashRange later) {
+    return new HashRange(start, later.end);
+  }
+
+  /** Returns what remains without {@code part}, which lies at exactly one end of this range. */
+  public HashRange removeEnd(HashRange part) {
+    return part.start == start ? new HashRange(part.end, end) : new HashRange(start, part.start);
+  }
+
   public boolean contains(long routingHash) {
     return start <= routingHash && routingHash < end;
   }

@@ -1,5 +1,7 @@
 package io.pomelo.protocol.metadata;
 
+import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -106,13 +108,8 @@ public final class LayoutEditor {
   public LayoutEditor splitQueues(
       String name, NavigableSet<Long> routingHashes, QueueIdSource ids) {
     TopicMetadata topic = getTopic(name);
-    int nextIndex = topic.getEndIndex();
-    Map<Integer, Integer> nextOrdinalsByRoot = new HashMap<>();
-    for (QueueRange range : topic.listAllRanges()) {
-      nextOrdinalsByRoot.merge(
-          getRootShardId(range), range.firstOrdinal() + range.queueCount(), Math::max);
-    }
-    List<QueueRange> ranges = new ArrayList<>();
+    Numbering numbering = new Numbering(topic);
+List<QueueRange> ranges = new ArrayList<>();
     for (QueueRange range : topic.queueRanges()) {
       int nextPart = 0;
       HashRange hashes = range.hashRange();
@@ -127,21 +124,14 @@ public final class LayoutEditor {
         if (!starts.isEmpty()) {
           nextPart++;
           ranges.add(range.createPart(part, 1, new HashRange(parent.start(), starts.get(0))));
-          int ordinal =
-              nextOrdinalsByRoot.merge(getRootShardId(range), starts.size(), Integer::sum);
+          
           ranges.addAll(
               QueueRange.coverBoundaries(
-                  new QueueRange(
-                          range.groupId(),
-                          ids.allocateIds(range.groupId(), starts.size()),
-                          starts.size(),
-                          new HashRange(starts.get(0), parent.end()))
-                      .withShardId(range.shardId())
-                      .openAt(version, nextIndex, ordinal - starts.size()),
+                  numbering.openRange(range.groupId(), range.shardId(), starts.size(), new HashRange(starts.get(0), parent.end()), ids),
                   Stream.concat(starts.stream(), Stream.of(parent.end()))
                       .mapToLong(Long::longValue)
                       .toArray()));
-          nextIndex += starts.size();
+          
         }
         hash = routingHashes.ceiling(parent.end());
       }
@@ -151,27 +141,105 @@ public final class LayoutEditor {
   }
 
   /**
+   * Gives {@code part}, which lies at one end of a co-located shard, to a new shard, and returns
+   * its id. The new shard has no queues until {@link #assignRanges} gives it some.
+   */
+  public int splitShard(int shardId, HashRange part) {
+    Shard shard = shards.getShard(shardId);
+    int partId = shards.nextShardId();
+    shards = shards.withShard(shard.createPart(partId, Shard.COLOCATED, part))
+        .withShard(shard.createPart(shardId, Shard.COLOCATED, shard.hashRange().removeEnd(part)));
+    return partId;
+  }
+
+  /**
    * Gives the hashes of a co-located shard from {@code routingHash} on to a new shard, in the
    * topics {@code colocatedNames}, and returns its id. Queues that span the boundary are split.
    */
-  public int splitShard(
-      int shardId, long routingHash, List<String> colocatedNames, QueueIdSource ids) {
-    Shard shard = shards.getShard(shardId);
-    HashRange upperRange = new HashRange(routingHash, shard.hashRange().end());
-    Shard upper = shard.createPart(shards.nextShardId(), Shard.COLOCATED, upperRange);
-    shards =
-        shards
-            .withShard(upper)
-            .withShard(
-                shard.createPart(
-                    shardId,
-                    Shard.COLOCATED,
-                    new HashRange(shard.hashRange().start(), routingHash)));
+  public int splitShard(int shardId, long routingHash, List<String> colocatedNames, QueueIdSource ids) {
+    HashRange upperRange = new HashRange(routingHash, shards.getShard(shardId).hashRange().end());
+    int upperId = splitShard(shardId, upperRange);
     for (String name : colocatedNames) {
       splitQueues(name, new TreeSet<>(List.of(routingHash)), ids);
-      assignRanges(name, shardId, upperRange, upper.shardId());
+      assignRanges(name, shardId, upperRange, upperId);
     }
-    return upper.shardId();
+    return upperId;
+  }
+
+  public LayoutEditor planOwner(int shardId, int groupId) {
+    Shard shard = shards.getShard(shardId);
+    if (shard.plannedGroupId() != groupId) {
+      shards = shards.withShard(shard.withPlannedGroup(groupId));
+    }
+    return this;
+  }
+
+  /**
+   * Puts each range of a topic into the shard that {@code shardSelector} returns, which has the same
+   * owner. That shard inherits the former owners, and a shard of the topic that becomes empty ends.
+   */
+  public LayoutEditor assignRanges(String name, ToIntFunction<QueueRange> shardSelector) {
+    TopicMetadata topic = getTopic(name);
+    Numbering numbering = new Numbering(topic);
+    List<QueueRange> ranges = new ArrayList<>();
+    Set<Integer> leftShardIds = new TreeSet<>();
+    for (QueueRange range : topic.queueRanges()) {
+      QueueRange assigned = range.withShardId(shardSelector.applyAsInt(range));
+      if (assigned.shardId() != range.shardId()) {
+        leftShardIds.add(range.shardId());
+        Shard shard = shards.getShard(assigned.shardId());
+        List<Integer> formerGroupIds = shards.getShard(range.shardId()).formerGroupIds();
+        if (!shard.formerGroupIds().containsAll(formerGroupIds)) {
+          shards = shards.withShard(shard.withFormerGroups(formerGroupIds));
+        }
+        if (getRootShardId(assigned) != getRootShardId(range)) {
+          assigned = assigned.openAt(range.openedVersion(), range.firstIndex(), numbering.takeOrdinals(assigned));
+        }
+      }
+      ranges.add(assigned);
+    }
+    ranges.forEach(range -> leftShardIds.remove(range.shardId()));
+    for (int shardId : leftShardIds) {
+      if (!shards.getShard(shardId).isColocated()) {
+        shards = shards.withoutShard(shardId);
+      }
+    }
+    return replaceRanges(name, ranges);
+  }
+
+  /** Gives a shard whose owner is lost to {@code groupId}, with new queues for the same hashes. */
+  public LayoutEditor recreateShard(int shardId, int groupId, QueueIdSource ids) {
+    shards = shards.withShard(shards.getShard(shardId).withOwner(groupId).withPlannedGroup(groupId));
+    for (TopicMetadata topic : listTopics()) {
+      Numbering numbering = new Numbering(topic);
+      replaceRanges(topic.name(), topic.queueRanges().stream()
+          .map(range -> range.shardId() == shardId ? numbering.openRange(groupId, shardId, range.queueCount(), range.hashRange(), ids) : range)
+          .toList());
+    }
+    return this;
+  }
+
+  /** Hands out the indexes and ordinals that one topic has not used yet. */
+  private final class Numbering {
+    private final Map<Integer, Integer> nextOrdinalsByRoot = new HashMap<>();
+    private int nextIndex;
+
+    Numbering(TopicMetadata topic) {
+      nextIndex = topic.getEndIndex();
+      for (QueueRange range : topic.listAllRanges()) {
+        nextOrdinalsByRoot.merge(getRootShardId(range), range.firstOrdinal() + range.queueCount(), Math::max);
+      }
+    }
+
+    int takeOrdinals(QueueRange range) {
+      return nextOrdinalsByRoot.merge(getRootShardId(range), range.queueCount(), Integer::sum) - range.queueCount();
+    }
+
+    QueueRange openRange(int groupId, int shardId, int queueCount, HashRange hashes, QueueIdSource ids) {
+      QueueRange range = new QueueRange(groupId, ids.allocateIds(groupId, queueCount), queueCount, hashes).withShardId(shardId);
+      nextIndex += queueCount;
+      return range.openAt(version, nextIndex - queueCount, takeOrdinals(range));
+    }
   }
 
   /**
@@ -268,16 +336,8 @@ public final class LayoutEditor {
   }
 
   private void assignRanges(String name, int shardId, HashRange hashes, int newShardId) {
-    replaceRanges(
-        name,
-        getTopic(name).queueRanges().stream()
-            .map(
-                range ->
-                    range.shardId() == shardId && hashes.contains(range.hashRange().start())
-                        ? range.withShardId(newShardId)
-                        : range)
-            .toList());
-  }
+assignRanges(name, range -> range.shardId() == shardId && hashes.contains(range.hashRange().start()) ? newShardId : range.shardId());
+}
 
   private static ShardMove addMappings(
       ShardMove move, List<TopicMetadata> topics, QueueIdSource ids) {

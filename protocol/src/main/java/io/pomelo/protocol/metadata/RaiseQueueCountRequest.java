@@ -6,8 +6,7 @@ import io.pomelo.protocol.Wire;
 import java.util.UUID;
 
 /**
- * RAISE_QUEUE_COUNT. Seals queues of the topic {@code name}, and opens more successors in the same
- * groups. The current count changes nothing, and a lower one is refused.
+ * RAISE_QUEUE_COUNT. Splits queues of the topic {@code name}, within their groups. The current count changes nothing, and a lower one is refused.
  */
 public record RaiseQueueCountRequest(UUID operationId, String name, int queueCount)
     implements MetadataChangeRequest {

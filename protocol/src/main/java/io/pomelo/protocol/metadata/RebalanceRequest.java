@@ -5,8 +5,7 @@ import io.pomelo.protocol.Wire;
 import java.util.UUID;
 
 /**
- * REBALANCE. Divides the routing hashes equally among the active groups; the moves follow the
- * response.
+ * REBALANCE. Balances the load of the active groups; the plan and its moves follow the response.
  */
 public record RebalanceRequest(UUID operationId) implements MetadataChangeRequest {
   public static RebalanceRequest decode(ByteBuf source) {

@@ -11,13 +11,13 @@ import java.util.List;
  *
  * @param ids the arguments that {@code action} defines
  */
-public record GrowthStep(long baseVersion, Action action, List<Integer> ids) implements Encodable {
+public record CatalogStep(long baseVersion, Action action, List<Integer> ids) implements Encodable {
   /** No frame type has this code. */
   public static final int COMMAND_TYPE = 0;
 
   /** The position in this list is stored in the log. */
   public enum Action {
-    /** Seals and moves the misplaced queues of one group. */
+    /** Seals and moves the misplaced queues of one group. Only release 0.3.0 proposes it. */
     MOVE_QUEUES,
     /** Publishes the last move, which its source group has applied. */
     PUBLISH_MOVE,
@@ -27,7 +27,7 @@ public record GrowthStep(long baseVersion, Action action, List<Integer> ids) imp
     SET_CONTROLLER_NODES,
     /** Removes one empty group and its nodes. */
     REMOVE_GROUP,
-    /** Publishes the last move with an unconfirmed seal. Needs format version 2. */
+    /** Publishes the last move with an unconfirmed seal. Only release 0.3.0 proposes it. */
     PUBLISH_UNCONFIRMED_MOVE,
     /** Confirms that seal, which its group has applied. */
     CONFIRM_SEAL,
@@ -40,8 +40,8 @@ public record GrowthStep(long baseVersion, Action action, List<Integer> ids) imp
 
   private static final List<Action> ACTIONS = List.of(Action.values());
 
-  public static GrowthStep decode(ByteBuf source) {
-    return new GrowthStep(
+  public static CatalogStep decode(ByteBuf source) {
+    return new CatalogStep(
         source.readLong(), Wire.readEnum(source, ACTIONS), Wire.readList(source, Wire::readVarInt));
   }
 
