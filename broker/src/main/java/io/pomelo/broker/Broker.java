@@ -17,6 +17,7 @@ import io.pomelo.broker.history.HistoryClient;
 import io.pomelo.broker.history.HistoryService;
 import io.pomelo.broker.inspection.InspectionService;
 import io.pomelo.broker.inspection.KeyUsageTracker;
+import io.pomelo.broker.inspection.LoadService;
 import io.pomelo.broker.memory.MemoryBudgets;
 import io.pomelo.broker.migration.SealMigration;
 import io.pomelo.broker.move.MoveService;
@@ -43,6 +44,7 @@ import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metrics.MetricSample;
+import io.pomelo.protocol.move.MoveReport;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.raft.machine.DiskStatus;
 import io.pomelo.raft.machine.Proposer;
@@ -225,6 +227,7 @@ public final class Broker implements StateMachine, RequestHandler {
                 backlog,
                 keyUsage),
             keyUsage,
+            new LoadService(context, queues, diskUsage),
             consumers,
             new InspectionService(context, queues, timers, transactions, consumers),
             subscriptionMover,
@@ -269,6 +272,10 @@ public final class Broker implements StateMachine, RequestHandler {
   /** Returns what the leader tells the controller about sealed queues. */
   public GroupReport createReport() {
     return migration.createReport().withMoves(moves.listReports());
+  }
+
+  public List<MoveReport> listMoveReports() {
+    return moves.listReports();
   }
 
   public List<HealthIssue> listHealthIssues() {

@@ -1,25 +1,26 @@
 package io.pomelo.client;
 
 import io.pomelo.protocol.growth.GrowthStatus;
+import io.pomelo.protocol.growth.RebalancePlan;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Splits queues and moves them between broker groups, under load. The controller carries out the
+ * Splits queues and moves shards between broker groups, under load. The controller carries out the
  * moves after a call has returned; {@link #describeGrowth} shows their progress.
  */
 public interface GrowthAdmin {
   /**
-   * Replaces queues of {@code topic} so that it has {@code queueCount}, which must not be lower
-   * than now.
+   * Splits queues of {@code topic} so that it has {@code queueCount}, which must not be lower than
+   * now.
    */
   TopicMetadata raiseQueueCount(String topic, int queueCount);
 
   CompletableFuture<TopicMetadata> raiseQueueCountAsync(String topic, int queueCount);
 
-  /** Starts to divide the keys equally among all groups that are not being removed. */
+  /** Starts to balance the measured load among all groups that are not being removed. */
   ClusterMetadata startRebalance();
 
   CompletableFuture<ClusterMetadata> startRebalanceAsync();
@@ -31,6 +32,11 @@ public interface GrowthAdmin {
   ClusterMetadata setGroupStatus(int groupId, GroupStatus status);
 
   CompletableFuture<ClusterMetadata> setGroupStatusAsync(int groupId, GroupStatus status);
+
+  /** Returns the moves that {@link #startRebalance} would make now, and changes nothing. */
+  RebalancePlan planRebalance();
+
+  CompletableFuture<RebalancePlan> planRebalanceAsync();
 
   /** Returns the moves and removals that are unfinished, and what they wait for. */
   GrowthStatus describeGrowth();

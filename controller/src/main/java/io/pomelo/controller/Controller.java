@@ -1,6 +1,5 @@
 package io.pomelo.controller;
 
-import io.pomelo.controller.metadata.ShardStep;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.controller.metadata.CatalogStep;
@@ -8,6 +7,7 @@ import io.pomelo.controller.metadata.MetadataCatalog;
 import io.pomelo.controller.metadata.MetadataRecovery;
 import io.pomelo.controller.metadata.MetadataWatches;
 import io.pomelo.controller.metadata.Relocation;
+import io.pomelo.controller.metadata.ShardStep;
 import io.pomelo.controller.operation.OperationDriver;
 import io.pomelo.controller.placement.GroupBudgets;
 import io.pomelo.protocol.Clock;
@@ -52,7 +52,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves metadata changes and watches, and drives the moves of shards. A command is a {@link
- * CatalogStep} or a {@link ShardStep}, or else its type is the code of a {@link FrameType} and its body is the request.
+ * CatalogStep} or a {@link ShardStep}, or else its type is the code of a {@link FrameType} and its
+ * body is the request.
  */
 public final class Controller implements StateMachine, RequestHandler {
   private static final String CHECKPOINT_SECTION = "controller";
@@ -82,7 +83,7 @@ public final class Controller implements StateMachine, RequestHandler {
         section == null ? new MetadataCatalog(initialMetadata) : MetadataCatalog.decode(section);
     catalog.getBudgets().restoreCheckpoint(checkpoint);
     catalog.getHistory().restoreCheckpoint(checkpoint);
-catalog.getShards().restoreCheckpoint(checkpoint);
+    catalog.getShards().restoreCheckpoint(checkpoint);
     this.watches = new MetadataWatches(clock, catalog::getMetadataForGroup);
   }
 
@@ -103,7 +104,7 @@ catalog.getShards().restoreCheckpoint(checkpoint);
   }
 
   /** On the leader, asks broker groups for their load, and for the memory of new queues. */
- public void sendRequests(NodeRequestSender sender) {
+  public void sendRequests(NodeRequestSender sender) {
     if (driver != null) {
       driver.getReassignments().sendRequests(sender);
     }
@@ -142,7 +143,7 @@ catalog.getShards().restoreCheckpoint(checkpoint);
           checkSecured(request);
         }
         if (proposer.checkLeadership(request)) {
-          
+
           catalog.checkNoUnpublishedMove();
           if (change instanceof AbandonGroupsRequest abandon) {
             Objects.requireNonNull(driver).getRecovery().finishWithoutGroups(abandon.groupIds());
@@ -165,7 +166,7 @@ catalog.getShards().restoreCheckpoint(checkpoint);
     switch (commandType) {
       case CatalogStep.COMMAND_TYPE -> applyStep(CatalogStep.decode(body));
       case ShardStep.COMMAND_TYPE -> applyShardStep(ShardStep.decode(body));
-case MetadataRecovery.ADOPTION_COMMAND_TYPE ->
+      case MetadataRecovery.ADOPTION_COMMAND_TYPE ->
           catalog.adoptMetadata(ClusterMetadata.decode(body));
       case Relocation.COMMAND_TYPE -> catalog.applyRelocation(Relocation.decode(body));
       case GroupBudgets.COMMAND_TYPE -> catalog.getBudgets().readBudget(body);
@@ -207,7 +208,7 @@ case MetadataRecovery.ADOPTION_COMMAND_TYPE ->
     builder.addSection(CHECKPOINT_SECTION, section);
     catalog.getBudgets().captureCheckpoint(builder);
     catalog.getHistory().captureCheckpoint(builder);
-catalog.getShards().captureCheckpoint(builder);
+    catalog.getShards().captureCheckpoint(builder);
   }
 
   @Override
@@ -237,7 +238,7 @@ catalog.getShards().captureCheckpoint(builder);
           ErrorCode.UNSUPPORTED_REQUEST,
           "min-retention needs format version 4 in the controller; finish the upgrade first");
     }
-    Objects.requireNonNull(driver).checkFormatVersion(FormatVersion.V4, "min-retention");
+    Objects.requireNonNull(driver).getReassignments().checkUpgraded("min-retention");
   }
 
   private void submitChange(Request request, MetadataChangeRequest change) {
@@ -330,7 +331,9 @@ catalog.getShards().captureCheckpoint(builder);
     }
     if (getMetadata().getShards().isEnabled() && report.formatVersion() < FormatVersion.V4) {
       // Its replicas could drop the shards, or be unable to read each other's checkpoints.
-      throw new PomeloException(ErrorCode.METADATA_STALE, "group " + report.groupId() + " gets no metadata until it has format version 4");
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "group " + report.groupId() + " gets no metadata until it has format version 4");
     }
     if (!synchronization.requestsConfirmation()) {
       watches.addWatch(request, watch, report.groupId());

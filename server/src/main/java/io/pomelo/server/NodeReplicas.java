@@ -1,19 +1,20 @@
 package io.pomelo.server;
 
-import io.pomelo.protocol.FormatVersion;
-import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.Broker;
 import io.pomelo.controller.Controller;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
+import io.pomelo.protocol.move.MoveReport;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.node.NodeRole;
@@ -49,6 +50,7 @@ public final class NodeReplicas {
   private final NodeRequestSender requestSender;
   private final List<Replica<?>> replicas = new ArrayList<>();
   private final MetadataSynchronizer synchronizer;
+  private List<MoveReport.Stage> reportedStages = List.of();
   private final GroupRemovalGuard guard;
   private final ExclusionProbe exclusionProbe;
   private final ReleaseCheck releaseCheck;
@@ -116,6 +118,18 @@ public final class NodeReplicas {
     }
   }
 
+  /** Clients of release 0.3.0 wait for the controller to publish a handover. */
+  private void detectMoveDecisions() {
+    List<MoveReport.Stage> stages =
+        broker.isLeader() && !getBroker().getMetadata().getShards().moves().isEmpty()
+            ? getBroker().listMoveReports().stream().map(MoveReport::stage).toList()
+            : List.of();
+    if (!stages.equals(reportedStages)) {
+      reportedStages = stages;
+      synchronizer.renewReport();
+    }
+  }
+
   private void addReplica(int groupId, Replica<?> replica) {
     replicas.add(replica);
     witnesses.addReplica(groupId, replica);
@@ -166,6 +180,7 @@ public final class NodeReplicas {
         && !getBroker().getQueues().getExclusion().isExcluded()) {
       guard.excludeGroup();
     }
+    detectMoveDecisions();
     synchronizer.poll();
     getBroker().getPeers().setSender(requestSender);
     getBroker().getMigration().sendRequests(requestSender);

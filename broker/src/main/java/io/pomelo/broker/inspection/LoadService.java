@@ -1,9 +1,9 @@
 package io.pomelo.broker.inspection;
 
 import io.netty.buffer.ByteBuf;
-import io.pomelo.bench.report.Shard;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.queue.LoadSampler.Sample;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.space.DiskUsage;
 import io.pomelo.protocol.KeyHash;
@@ -11,7 +11,9 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.DescribeLoadRequest;
 import io.pomelo.protocol.growth.GroupLoad;
+import io.pomelo.protocol.growth.GroupLoad.KeyLoad;
 import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.Shard;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.log.ReadCallback;
@@ -22,8 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import io.pomelo.broker.queue.LoadSampler.Sample;
-import io.pomelo.protocol.growth.GroupLoad.KeyLoad;
 
 /** Serves DESCRIBE_LOAD from the {@link LoadSampler}. */
 public final class LoadService implements BrokerComponent {
@@ -36,14 +36,14 @@ public final class LoadService implements BrokerComponent {
   /** The samples of one key. */
   private static final class KeyTotal {
     final int queueId;
-final Sample newest;
+    final Sample newest;
     final TopicMetadata topic;
     long messageCount;
     long byteCount;
     String key = "";
 
     KeyTotal(int queueId, Sample newest, TopicMetadata topic) {
-this.queueId = queueId;
+      this.queueId = queueId;
       this.newest = newest;
       this.topic = topic;
     }
@@ -66,7 +66,10 @@ this.queueId = queueId;
     lastAdjustmentMs = context.clock().getMonotonicMs();
     ownerChangeMs = context.clock().getWallTimeMs();
     queues.addUpdateListener(this::detectOwnerChange);
-    context.dispatcher().registerLeaderHandler(FrameType.DESCRIBE_LOAD, DescribeLoadRequest::decode, this::handleDescribe);
+    context
+        .dispatcher()
+        .registerLeaderHandler(
+            FrameType.DESCRIBE_LOAD, DescribeLoadRequest::decode, this::handleDescribe);
   }
 
   @Override
@@ -95,16 +98,27 @@ this.queueId = queueId;
     long startMs = Math.max(ownerChangeMs, nowMs - MAX_WINDOW_MS);
     int maxCount = Math.clamp(query.maxSampleCount(), 1, DescribeLoadRequest.MAX_SAMPLE_COUNT);
     List<Sample> samples = queues.getSampler().listSamples(startMs, maxCount);
-    long windowMs = Math.max(1, nowMs - (samples.size() == maxCount ? samples.getLast().timestampMs() : startMs));
+    long windowMs =
+        Math.max(
+            1, nowMs - (samples.size() == maxCount ? samples.getLast().timestampMs() : startMs));
     List<KeyTotal> totals = sumSamples(samples, query.topicId());
     Runnable response =
-        () -> request.sendResponse(
-            new GroupLoad(windowMs, samples.size(), diskUsage.getRetainedBytes(), diskUsage.getGroupCapacityBytes(), totals.stream().map(this::describeKey).toList()));
+        () ->
+            request.sendResponse(
+                new GroupLoad(
+                    windowMs,
+                    samples.size(),
+                    diskUsage.getRetainedBytes(),
+                    diskUsage.getGroupCapacityBytes(),
+                    totals.stream().map(this::describeKey).toList()));
     List<KeyTotal> hottest =
         query.topicId() == DescribeLoadRequest.ALL_TOPICS
             ? List.of()
-            : totals.stream().filter(total -> total.newest.keyHash() != KeyHash.NO_KEY)
-                .sorted(Comparator.comparingLong(total -> -total.messageCount)).limit(HOT_KEY_COUNT).toList();
+            : totals.stream()
+                .filter(total -> total.newest.keyHash() != KeyHash.NO_KEY)
+                .sorted(Comparator.comparingLong(total -> -total.messageCount))
+                .limit(HOT_KEY_COUNT)
+                .toList();
     readKeys(hottest.iterator(), response);
   }
 
@@ -113,8 +127,11 @@ this.queueId = queueId;
     for (Sample sample : samples) {
       int queueId = queues.resolveQueue(sample.queueId(), sample.position(), sample.keyHash());
       TopicMetadata topic = queueId == QueueTable.NO_QUEUE ? null : queues.findTopic(queueId);
-      if (topic != null && (topicId == DescribeLoadRequest.ALL_TOPICS || topicId == topic.topicId())) {
-        KeyTotal total = totals.computeIfAbsent(new KeyId(queueId, sample.keyHash()), _ -> new KeyTotal(queueId, sample, topic));
+      if (topic != null
+          && (topicId == DescribeLoadRequest.ALL_TOPICS || topicId == topic.topicId())) {
+        KeyTotal total =
+            totals.computeIfAbsent(
+                new KeyId(queueId, sample.keyHash()), _ -> new KeyTotal(queueId, sample, topic));
         total.messageCount += sample.weight();
         total.byteCount += (long) sample.weight() * sample.size();
       }
@@ -123,9 +140,19 @@ this.queueId = queueId;
   }
 
   private KeyLoad describeKey(KeyTotal total) {
-    QueueMetadata queue = total.newest.keyHash() == KeyHash.NO_KEY ? total.topic.findQueue(context.groupId(), total.queueId) : null;
-    long routingHash = queue == null ? KeyHash.getRoutingHash(total.newest.keyHash()) : queue.hashRange().start();
-    return new KeyLoad(total.topic.topicId(), total.queueId, routingHash, total.messageCount, total.byteCount, total.key);
+    QueueMetadata queue =
+        total.newest.keyHash() == KeyHash.NO_KEY
+            ? total.topic.findQueue(context.groupId(), total.queueId)
+            : null;
+    long routingHash =
+        queue == null ? KeyHash.getRoutingHash(total.newest.keyHash()) : queue.hashRange().start();
+    return new KeyLoad(
+        total.topic.topicId(),
+        total.queueId,
+        routingHash,
+        total.messageCount,
+        total.byteCount,
+        total.key);
   }
 
   /** Reads one record at a time. A key whose record is expired or unreadable stays unnamed. */
@@ -140,23 +167,28 @@ this.queueId = queueId;
       readKeys(totals, completion);
       return;
     }
-    context.recordReader().readRecords(
-        new long[] {sample.position()}, new int[] {sample.size()}, new int[] {sample.checksum()}, 1,
-        new ReadCallback() {
-          @Override
-          public void onRead(ByteBuf content) {
-            try {
-              total.key = MessageRecord.getKey(content, content.readerIndex());
-            } finally {
-              content.release();
-            }
-            readKeys(totals, completion);
-          }
+    context
+        .recordReader()
+        .readRecords(
+            new long[] {sample.position()},
+            new int[] {sample.size()},
+            new int[] {sample.checksum()},
+            1,
+            new ReadCallback() {
+              @Override
+              public void onRead(ByteBuf content) {
+                try {
+                  total.key = MessageRecord.getKey(content, content.readerIndex());
+                } finally {
+                  content.release();
+                }
+                readKeys(totals, completion);
+              }
 
-          @Override
-          public void onFailure(IOException failure) {
-            readKeys(totals, completion);
-          }
-        });
+              @Override
+              public void onFailure(IOException failure) {
+                readKeys(totals, completion);
+              }
+            });
   }
 }

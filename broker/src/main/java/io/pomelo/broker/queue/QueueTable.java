@@ -68,6 +68,7 @@ public final class QueueTable implements BrokerComponent {
   private final BrokerContext context;
   private final MetadataUpdateCache metadataUpdates = new MetadataUpdateCache();
   private final Dispatcher dispatcher;
+  private final LoadSampler sampler = new LoadSampler();
   private final QueueIndexStore indexStore;
   private final VisibilityTimeline timeline = new VisibilityTimeline();
   private final RelocatedRecords relocations;
@@ -275,6 +276,10 @@ public final class QueueTable implements BrokerComponent {
    */
   public MemoryAccounting getMemory() {
     return context.memory();
+  }
+
+  public LoadSampler getSampler() {
+    return sampler;
   }
 
   public GroupExclusion getExclusion() {
@@ -495,6 +500,10 @@ public final class QueueTable implements BrokerComponent {
     visibleEndPositions[row] = visiblePosition + 1;
     publishedBytes[row] += size;
     totalPublishedBytes += size;
+    if (sampler.countMessage()) {
+      sampler.addSample(
+          dispatcher.getCommandTimestampMs(), queueId, keyHash, position, size, checksum);
+    }
     timeline.addMessage(visiblePosition, position, dispatcher.getCommandTimestampMs());
     lowestRecordPosition = Math.min(lowestRecordPosition, position);
     for (int i = 0; i < listeners.size(); i++) {

@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "progress",
     description =
-        "Show the moves of queues and the removals of groups that are unfinished, and what they wait for.")
+        "Show the moves of shards and the removals of groups that are unfinished, their time left, and what they wait for.")
 final class ClusterProgressCommand implements Callable<Integer> {
   @Mixin private final ClusterSelector cluster = new ClusterSelector();
   @Mixin private final OutputOption output = new OutputOption();

@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
     name = "remove-group",
     description = {
       "Move a group's keys to the other groups, and remove it once it is empty.",
-      "It stays until its transactions are decided, its timers have fired and its messages are acknowledged. Repeating the command is safe."
+      "Its backlog, timers and open transactions move with the keys. Repeating the command is safe."
     })
 final class ClusterRemoveGroupCommand implements Callable<Integer> {
   record Result(int groupId, String status) {}
@@ -38,7 +38,8 @@ final class ClusterRemoveGroupCommand implements Callable<Integer> {
 
   @Option(
       names = "--await-retention",
-      description = "Keep acknowledged messages available for replay until their retention ends.")
+      description =
+          "Copy acknowledged messages too, so that they can be replayed until their retention ends.")
   private boolean awaitsRetention;
 
   @Option(

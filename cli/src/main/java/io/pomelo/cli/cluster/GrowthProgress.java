@@ -1,9 +1,13 @@
 package io.pomelo.cli.cluster;
 
 import io.pomelo.cli.common.OutputOption;
+import io.pomelo.protocol.Units;
 import io.pomelo.protocol.growth.GrowthStatus;
 import io.pomelo.protocol.growth.GrowthWait;
+import io.pomelo.protocol.growth.MoveProgress;
+import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The result of the growth commands: what the controller has yet to finish. */
@@ -11,7 +15,45 @@ record GrowthProgress(
     List<Integer> movingGroupIds,
     List<Integer> drainingGroupIds,
     long sealedQueueCount,
+    List<MoveRow> moves,
     List<WaitRow> waits) {
+  record MoveRow(
+      int shardId,
+      @Nullable String topic,
+      int fromGroup,
+      int toGroup,
+      String state,
+      long copiedBytes,
+      long remainingBytes,
+      @Nullable Long remainingMs) {
+    MoveRow(MoveProgress move) {
+      this(
+          move.shardId(),
+          move.topic().isEmpty() ? null : move.topic(),
+          move.sourceGroupId(),
+          move.targetGroupId(),
+          move.state().name().toLowerCase(Locale.ROOT),
+          move.copiedBytes(),
+          move.remainingBytes(),
+          move.remainingMs() == MoveProgress.UNKNOWN_TIME ? null : move.remainingMs());
+    }
+
+    @Override
+    public String toString() {
+      return "shard %d, from group %d to group %d: %s%s"
+          .formatted(
+              shardId,
+              fromGroup,
+              toGroup,
+              state,
+              remainingMs == null
+                  ? ""
+                  : ", about "
+                      + Units.formatDuration(Duration.ofSeconds(Math.ceilDiv(remainingMs, 1000)))
+                      + " left");
+    }
+  }
+
   record WaitRow(int groupId, String cause, @Nullable String topic, String description) {
     WaitRow(GrowthWait wait) {
       this(
@@ -35,6 +77,7 @@ record GrowthProgress(
         status.movingGroupIds(),
         status.drainingGroupIds(),
         status.sealedQueueCount(),
+        status.moves().stream().map(MoveRow::new).toList(),
         status.waits().stream().map(WaitRow::new).toList());
   }
 
@@ -44,6 +87,10 @@ record GrowthProgress(
       return;
     }
     output.printObject(new Summary(movingGroupIds, drainingGroupIds, sealedQueueCount));
+    if (!moves.isEmpty()) {
+      output.getOut().println();
+      output.printRows("moves", moves);
+    }
     if (!waits.isEmpty()) {
       output.getOut().println();
       output.printRows("waits", waits);

@@ -21,6 +21,7 @@ import picocli.CommandLine.Option;
 final class GrowthWaitOptions {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration PRINT_INTERVAL = Duration.ofSeconds(2);
+  private static final int MAX_PRINTED_MOVES = 8;
 
   @Option(
       names = "--no-wait",
@@ -34,7 +35,7 @@ final class GrowthWaitOptions {
           "Stop waiting, with exit code 1, after this long. The operation continues (default: 10m).")
   private Duration timeout = Duration.ofMinutes(10);
 
-  /** Waits until no group has hash ranges to give away. */
+  /** Waits until no group has shards to give away. */
   GrowthProgress awaitMoves(GrowthAdmin growth, OutputOption output) throws InterruptedException {
     return new GrowthProgress(
         awaitStatus(
@@ -90,6 +91,9 @@ final class GrowthWaitOptions {
 
   private static String describeProgress(GrowthStatus status, Predicate<GrowthWait> filter) {
     List<String> lines = new ArrayList<>();
+    status.moves().stream()
+        .limit(MAX_PRINTED_MOVES)
+        .forEach(move -> lines.add(new GrowthProgress.MoveRow(move).toString()));
     if (!status.movingGroupIds().isEmpty()) {
       lines.add(status.movingGroupIds().size() + " groups to hand over their keys");
     }
@@ -98,7 +102,7 @@ final class GrowthWaitOptions {
         .forEach(wait -> lines.add(new GrowthProgress.WaitRow(wait).toString()));
     return "\n  "
         + (lines.isEmpty()
-            ? "acknowledged messages to expire, which takes a few seconds"
+            ? "the other groups to learn of the change, which takes a few seconds"
             : String.join("\n  ", lines));
   }
 }

@@ -8,6 +8,7 @@ import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.GrowthStatus;
+import io.pomelo.protocol.growth.RebalancePlan;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
@@ -75,6 +76,20 @@ final class ClusterGrowthAdmin implements GrowthAdmin {
         callback ->
             requests.sendRequest(
                 new Call<>(FrameType.DESCRIBE_GROWTH, Encodable.EMPTY, GrowthStatus::decode),
+                callback));
+  }
+
+  @Override
+  public RebalancePlan planRebalance() {
+    return ClientFuture.runBlocking(cluster.getRuntime(), this::planRebalanceAsync);
+  }
+
+  @Override
+  public CompletableFuture<RebalancePlan> planRebalanceAsync() {
+    return cluster.submitOperation(
+        callback ->
+            requests.sendRequest(
+                new Call<>(FrameType.PLAN_REBALANCE, Encodable.EMPTY, RebalancePlan::decode),
                 callback));
   }
 }

@@ -16,6 +16,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Units;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.move.MovedShard;
 import io.pomelo.protocol.producer.BatchLimit;
 import io.pomelo.protocol.producer.CloseSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionRequest;
@@ -45,8 +46,8 @@ import org.jspecify.annotations.Nullable;
  *       later one.
  *   <li>Failures are reported only while the window is empty. All later sends of the failed keys
  *       are then either failed already or still in the buffer, where they can be withdrawn.
- *   <li>Sends are routed again only while the window is empty too, so none is stored in both a
- *       sealed queue and its successor; see {@link RoutingLayout}.
+ *   <li>Sends are routed again only while the window is empty too, so none is stored in both the
+ *       source and the target of a move; see {@link RoutingLayout}.
  * </ul>
  */
 final class ProducerSession {
@@ -135,8 +136,8 @@ final class ProducerSession {
 
   private long batchLimitEndNanos;
 
-  /** Set while rejected sends wait for the metadata that names their queues' successors. */
-  private boolean loadingSuccessors;
+  /** Set while rejected sends wait for the metadata that names their queues' new owner. */
+  private boolean isLoadingRoutes;
 
   /** Null unless the leader checks deadlines, and after each failed attempt. */
   private @Nullable LeaderClock leaderClock;
@@ -391,9 +392,21 @@ final class ProducerSession {
         new MessageId(
             metadataCache.getMetadata().getClusterId(), groupId, response.firstRecordPosition()),
         failedSends);
-    if (!response.rejections().isEmpty()
-        && response.rejections().stream()
-            .anyMatch(rejection -> rejection.errorCode() == ErrorCode.TOPIC_NOT_FOUND)) {
+    if (!response.rejections().isEmpty()) {
+      updateMetadata(response.rejections());
+    }
+  }
+
+  /** A rejection that names a move shows its handover, which the controller may not know yet. */
+  private void updateMetadata(List<ProduceResponse.Rejection> rejections) {
+    MetadataCache metadataCache = cluster.getMetadataCache();
+    rejections.stream()
+        .filter(rejection -> rejection.errorCode() == ErrorCode.QUEUE_SEALED)
+        .map(ProduceResponse.Rejection::message)
+        .distinct()
+        .forEach(message -> MovedShard.findMoveId(message).ifPresent(metadataCache::applyMove));
+    if (rejections.stream()
+        .anyMatch(rejection -> rejection.errorCode() == ErrorCode.TOPIC_NOT_FOUND)) {
       metadataCache.loadLatest(sendTimeout, Callback.of(metadata -> {}, failure -> {}));
     }
   }
@@ -595,7 +608,7 @@ final class ProducerSession {
   }
 
   private void reportFailures() {
-    if (!window.isEmpty() || loadingSuccessors) {
+    if (!window.isEmpty() || isLoadingRoutes) {
       return;
     }
     if (buffer.isOutdated(groupId)) {
@@ -605,21 +618,21 @@ final class ProducerSession {
       return;
     }
     if (failedSends.stream().anyMatch(send -> send.isRejectedWith(ErrorCode.QUEUE_SEALED))) {
-      loadSuccessors();
+      loadRoutes();
     } else {
       buffer.failSends(groupId, failedSends);
       failedSends.clear();
     }
   }
 
-  private void loadSuccessors() {
-    loadingSuccessors = true;
+  private void loadRoutes() {
+    isLoadingRoutes = true;
     cluster
         .getMetadataCache()
         .refreshFrom(
             leader.getLeaderId(),
             () -> {
-              loadingSuccessors = false;
+              isLoadingRoutes = false;
               rerouteSends();
               sendBatches();
             });

@@ -34,6 +34,7 @@ final class Route {
   private long keylessHash;
   private @Nullable UUID callId;
   private int groupId;
+  private int shardId;
   private long requiredMetadataVersion;
   private long metadataVersion;
 
@@ -122,17 +123,30 @@ final class Route {
     long hash = callId == null ? keylessHash : callId.getLeastSignificantBits();
     QueueRange range = topic.routeKey(hash);
     int queueIndex = range.getQueueId(hash) - range.firstQueueId();
-    if (!acceptsKeylessMessage(range)) {
-      range =
-          topic.queueRanges().stream()
-              .filter(this::acceptsKeylessMessage)
-              .findFirst()
-              .orElse(range);
+    if (!acceptsKeylessMessage(range) || (groupId != NO_GROUP && range.shardId() != shardId)) {
+      range = findKeylessRange(topic, range);
     }
     return selectQueue(index, range, range.firstQueueId() + queueIndex % range.queueCount());
   }
 
+  /** A move refuses a transaction that has messages both inside and outside its shard. */
+  private QueueRange findKeylessRange(TopicMetadata topic, QueueRange drawn) {
+    QueueRange best = drawn;
+    for (QueueRange range : topic.queueRanges()) {
+      if (groupId != NO_GROUP && range.shardId() == shardId) {
+        return range;
+      }
+      if (!acceptsKeylessMessage(best) && acceptsKeylessMessage(range)) {
+        best = range;
+      }
+    }
+    return best;
+  }
+
   private int selectQueue(int index, QueueRange range, int queueId) {
+    if (groupId == NO_GROUP) {
+      shardId = range.shardId();
+    }
     queueIds[index] = queueId;
     requiredMetadataVersion = Math.max(requiredMetadataVersion, range.openedVersion());
     return range.groupId();

@@ -13,10 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata by which a producer routes, and the groups that are <i>outdated</i>: they may have
- * unresolved sends to queues that have since been sealed.
+ * unresolved sends to queues that have since been split or moved.
  *
  * <p>Invariant: all unresolved sends of one topic and key are with one group, in call order. New
  * sends of a moved key therefore stay behind the earlier ones, untransmitted, until the outdated
@@ -35,7 +36,7 @@ final class RoutingLayout {
    * @param transactionIndexes for each key of a transaction that waits with the group, the call
    *     index of the first such transaction. The key itself need not have moved.
    */
-  private record Seal(
+  private record Reroute(
       int groupId,
       Set<HashRange> hashRanges,
       ClusterMetadata previous,
@@ -72,12 +73,12 @@ final class RoutingLayout {
   }
 
   /** Oldest first. */
-  private final List<Seal> seals = new ArrayList<>();
+  private final List<Reroute> reroutes = new ArrayList<>();
 
   private ClusterMetadata metadata = ClusterMetadata.EMPTY;
 
-  /** The version of {@link #metadata}, or -1 while any group is outdated. */
-  private volatile long settledVersion;
+  /** {@link #metadata}, or null while any group is outdated. */
+  private volatile @Nullable ClusterMetadata settledMetadata;
 
   ClusterMetadata getMetadata() {
     return metadata;
@@ -85,7 +86,8 @@ final class RoutingLayout {
 
   /** Returns whether {@code latest} is in use and no group is outdated. It needs no lock. */
   boolean isSettledAt(ClusterMetadata latest) {
-    return settledVersion == latest.getVersion();
+    // Applying a move changes the metadata, but not its version.
+    return latest.equals(settledMetadata);
   }
 
   /**
@@ -93,57 +95,58 @@ final class RoutingLayout {
    * outdates.
    */
   Set<Integer> switchTo(ClusterMetadata latest, Set<Integer> usedGroupIds) {
-    Map<Integer, Set<HashRange>> sealedByGroup = new TreeMap<>();
+    Map<Integer, Set<HashRange>> changedHashesByGroup = new TreeMap<>();
     // Only a used topic can have unresolved sends. Looking it up makes it used in latest too.
     for (TopicMetadata previous : metadata.streamUsedTopics().toList()) {
       TopicMetadata topic = latest.findTopic(previous.name());
       if (topic != null
           && topic.topicId() == previous.topicId()
-          && topic.layoutVersion() != previous.layoutVersion()) {
+          && !topic.queueRanges().equals(previous.queueRanges())) {
         Set<QueueRange> openRanges = Set.copyOf(topic.queueRanges());
         previous.queueRanges().stream()
             .filter(range -> usedGroupIds.contains(range.groupId()) && !openRanges.contains(range))
             .forEach(
                 range ->
-                    sealedByGroup
+                    changedHashesByGroup
                         .computeIfAbsent(range.groupId(), groupId -> new HashSet<>())
                         .add(range.hashRange()));
       }
     }
-    sealedByGroup.forEach(
+    changedHashesByGroup.forEach(
         (groupId, hashRanges) ->
-            seals.add(new Seal(groupId, hashRanges, metadata, new HashMap<>())));
+            reroutes.add(new Reroute(groupId, hashRanges, metadata, new HashMap<>())));
     metadata = latest;
-    updateSettledVersion();
-    return sealedByGroup.keySet();
+    updateSettledMetadata();
+    return changedHashesByGroup.keySet();
   }
 
   boolean isOutdated(int groupId) {
-    return !seals.isEmpty() && seals.stream().anyMatch(seal -> seal.groupId() == groupId);
+    return !reroutes.isEmpty()
+        && reroutes.stream().anyMatch(reroute -> reroute.groupId() == groupId);
   }
 
   void markCurrent(int groupId) {
-    seals.removeIf(seal -> seal.groupId() == groupId);
-    updateSettledVersion();
+    reroutes.removeIf(reroute -> reroute.groupId() == groupId);
+    updateSettledMetadata();
   }
 
   /**
    * Returns the outdated group with which {@code send} must wait, or else {@code routedGroupId}.
    */
   int selectGroup(PendingSend send, int routedGroupId) {
-    for (int index = 0; index < seals.size(); index++) {
-      Seal seal = seals.get(index);
-      if (seal.coversSend(send)) {
+    for (int index = 0; index < reroutes.size(); index++) {
+      Reroute reroute = reroutes.get(index);
+      if (reroute.coversSend(send)) {
         if (send.getMessages().size() > 1) {
-          seal.addTransaction(send);
+          reroute.addTransaction(send);
         }
-        return seal.groupId();
+        return reroute.groupId();
       }
     }
     return routedGroupId;
   }
 
-  private void updateSettledVersion() {
-    settledVersion = seals.isEmpty() ? metadata.getVersion() : -1;
+  private void updateSettledMetadata() {
+    settledMetadata = reroutes.isEmpty() ? metadata : null;
   }
 }

@@ -180,7 +180,7 @@ final class SendBuffer {
 
   /**
    * Routes all sends of a group again, in call order, starting with those of {@code returnedSends}
-   * that failed only because of a seal. The other failures are reported. The group must have no
+   * that failed only because of a move. The other failures are reported. The group must have no
    * batch in flight.
    */
   void rerouteSends(int groupId, List<PendingSend> returnedSends) {
@@ -212,7 +212,7 @@ final class SendBuffer {
         if (send.getDeadlineNanos() - runtime.getClock().getMonotonicNanos()
             < options.sendTimeout().toNanos() / 10) {
           throw new PomeloException(
-              ErrorCode.TIMEOUT, "the send timed out while its queue was being replaced");
+              ErrorCode.TIMEOUT, "the send timed out while its queue was being moved");
         }
         routeWaitingSend(send);
       }

@@ -18,10 +18,8 @@ import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.GroupStatus;
-import io.pomelo.protocol.metadata.LayoutChange;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.MetadataUpdate;
-import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.RebalanceRequest;
 import io.pomelo.protocol.metadata.SetGroupStatusRequest;
@@ -56,7 +54,7 @@ public final class MetadataCatalog implements Encodable {
 
   private final QueuePlacer placer;
   private final ShardCatalog shards;
-private final TopologyEditor topologyEditor;
+  private final TopologyEditor topologyEditor;
   private final SequencedMap<UUID, Long> versionsByOperationId = new LinkedHashMap<>();
   private final ChangeHistory history = new ChangeHistory();
   private ClusterMetadata metadata;
@@ -74,7 +72,7 @@ private final TopologyEditor topologyEditor;
       int nextTopicId) {
     this.metadata = metadata;
     this.placer = placer;
-shards = new ShardCatalog(placer);
+    shards = new ShardCatalog(placer);
     this.topologyEditor = topologyEditor;
     this.nextTopicId = nextTopicId;
   }
@@ -148,7 +146,8 @@ shards = new ShardCatalog(placer);
 
   /** Returns the metadata after {@code raise}; the current one if applying it would refuse it. */
   public ClusterMetadata previewSplit(RaiseQueueCountRequest raise) {
-    return previewChange(copy -> copy.splitQueues(metadata, metadata.getTopic(raise.name()), raise.queueCount()));
+    return previewChange(
+        copy -> copy.splitQueues(metadata, metadata.getTopic(raise.name()), raise.queueCount()));
   }
 
   /** The same as {@link #previewSplit}, for a step. */
@@ -198,7 +197,8 @@ shards = new ShardCatalog(placer);
           case SetGroupStatusRequest set -> setGroupStatus(set);
         };
     if (formatVersion >= FormatVersion.V3
-        && !metadata.getShards().isEnabled() && (change instanceof RebalanceRequest || change instanceof SetGroupStatusRequest)
+        && !metadata.getShards().isEnabled()
+        && (change instanceof RebalanceRequest || change instanceof SetGroupStatusRequest)
         && placer.colocateTopics(metadata)
         && metadata.getVersion() == previousVersion) {
       // The pending moves are computed once for each version.
@@ -264,7 +264,11 @@ shards = new ShardCatalog(placer);
       }
       case CONFIRM_SEAL -> metadata = metadata.changeUnconfirmedSeal(null);
       case BEGIN_GENERATION ->
-          metadata = ShardCatalog.cancelEarlierMoves(metadata.skipToVersion(RestoreGeneration.getFirstValue((long) step.ids().getFirst() << Short.SIZE | step.ids().getLast())));
+          metadata =
+              ShardCatalog.cancelEarlierMoves(
+                  metadata.skipToVersion(
+                      RestoreGeneration.getFirstValue(
+                          (long) step.ids().getFirst() << Short.SIZE | step.ids().getLast())));
       case REMOVE_RANGES -> metadata = removeRanges(step.ids());
       case SET_CONTROLLER_NODES ->
           metadata = metadata.changeTopology(metadata.getNodes(), metadata.getGroups(), step.ids());
@@ -303,7 +307,7 @@ shards = new ShardCatalog(placer);
     topologyEditor.adoptTopology(metadata.getTopology(), newer.getTopology());
     unpublishedMove = null;
     metadata = newer;
-shards.onMetadataAdopted(newer);
+    shards.onMetadataAdopted(newer);
   }
 
   /** Throws what an abandonment of {@code groupIds} would throw, and changes nothing. */
@@ -313,7 +317,10 @@ shards.onMetadataAdopted(newer);
 
   /** Takes all steps of a removal at once, since the groups will confirm none of them. */
   private ClusterMetadata abandonGroups(
-      List<Integer> groupIds, QueuePlacer queuePlacer, ShardCatalog shardCatalog, TopologyEditor editor) {
+      List<Integer> groupIds,
+      QueuePlacer queuePlacer,
+      ShardCatalog shardCatalog,
+      TopologyEditor editor) {
     ClusterMetadata next = metadata;
     UnconfirmedSeal seal = next.getUnconfirmedSeal();
     if (seal != null && groupIds.contains(seal.groupId())) {
@@ -326,7 +333,8 @@ shards.onMetadataAdopted(newer);
       next = shardCatalog.abandonGroups(next, groupIds);
     } else {
       for (int groupId : groupIds) {
-        next = next.changeLayouts(queuePlacer.moveQueues(groupId, editor.getRebalanceVersion(), next));
+        next =
+            next.changeLayouts(queuePlacer.moveQueues(groupId, editor.getRebalanceVersion(), next));
       }
     }
     next = next.removeSealedRanges(range -> groupIds.contains(range.groupId()));
@@ -363,8 +371,11 @@ shards.onMetadataAdopted(newer);
   }
 
   private ClusterMetadata setGroupStatus(SetGroupStatusRequest request) {
-    ClusterMetadata next = topologyEditor.setGroupStatus(metadata, request.groupId(), request.status());
-    return next.getShards().isEnabled() && next.getVersion() != metadata.getVersion() ? shards.applyGroupStatus(next, request.groupId()) : next;
+    ClusterMetadata next =
+        topologyEditor.setGroupStatus(metadata, request.groupId(), request.status());
+    return next.getShards().isEnabled() && next.getVersion() != metadata.getVersion()
+        ? shards.applyGroupStatus(next, request.groupId())
+        : next;
   }
 
   private ClusterMetadata createTopic(CreateTopicRequest request) {
@@ -376,7 +387,11 @@ shards.onMetadataAdopted(newer);
     ClusterMetadata next =
         metadata.getShards().isEnabled()
             ? shards.createTopic(metadata, nextTopicId, request)
-            : metadata.createTopic(nextTopicId, request.name(), request.config(), placer.placeQueues(nextTopicId, request.queueCount(), metadata));
+            : metadata.createTopic(
+                nextTopicId,
+                request.name(),
+                request.config(),
+                placer.placeQueues(nextTopicId, request.queueCount(), metadata));
     nextTopicId++;
     return next;
   }
@@ -388,8 +403,12 @@ shards.onMetadataAdopted(newer);
           "topic '%s' has %d queues, which cannot be lowered to %d"
               .formatted(topic.name(), topic.getQueueCount(), queueCount));
     }
-    if (queueCount == topic.getQueueCount()) { return metadata; }
-return metadata.getShards().isEnabled() ? shards.splitQueues(metadata, topic, queueCount) : metadata.changeLayouts(List.of(placer.splitQueues(topic, queueCount, metadata)));
+    if (queueCount == topic.getQueueCount()) {
+      return metadata;
+    }
+    return metadata.getShards().isEnabled()
+        ? shards.splitQueues(metadata, topic, queueCount)
+        : metadata.changeLayouts(List.of(placer.splitQueues(topic, queueCount, metadata)));
   }
 
   private ClusterMetadata deleteTopic(DeleteTopicRequest request, int formatVersion) {

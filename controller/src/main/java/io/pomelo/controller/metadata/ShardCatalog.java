@@ -2,7 +2,6 @@ package io.pomelo.controller.metadata;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.pomelo.bench.report.Shard;
 import io.pomelo.controller.placement.QueuePlacer;
 import io.pomelo.controller.placement.RebalancePlanner;
 import io.pomelo.controller.placement.ShardAssignment;
@@ -16,6 +15,7 @@ import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.LayoutEditor;
+import io.pomelo.protocol.metadata.Shard;
 import io.pomelo.protocol.metadata.ShardMove;
 import io.pomelo.protocol.metadata.ShardTable;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -24,6 +24,7 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+
 /**
  * Applies the changes to shards and moves, and holds the requests that the metadata does not show
  * yet. A method returns the next metadata, or throws and changes nothing.
@@ -63,7 +64,12 @@ public final class ShardCatalog {
 
   public void captureCheckpoint(CheckpointBuilder builder) {
     if (requestCount > 0 || needsAlignment) {
-      builder.addSection(SECTION, Unpooled.buffer().writeLong(requestCount).writeBoolean(isPlanRequested).writeBoolean(needsAlignment));
+      builder.addSection(
+          SECTION,
+          Unpooled.buffer()
+              .writeLong(requestCount)
+              .writeBoolean(isPlanRequested)
+              .writeBoolean(needsAlignment));
     }
   }
 
@@ -73,7 +79,9 @@ public final class ShardCatalog {
 
   /** Returns whether a rebalance awaits its plan, or no plan empties a draining group. */
   public boolean needsPlan(ClusterMetadata metadata) {
-    return isPlanRequested || metadata.getShards().shards().stream().anyMatch(shard -> !isActive(metadata, shard.plannedGroupId()));
+    return isPlanRequested
+        || metadata.getShards().shards().stream()
+            .anyMatch(shard -> !isActive(metadata, shard.plannedGroupId()));
   }
 
   /** Returns whether a co-located topic may have queues outside the shards of their hashes. */
@@ -96,10 +104,14 @@ public final class ShardCatalog {
     if (!topic.sealedRanges().isEmpty()) {
       throw new PomeloException(
           ErrorCode.UNSUPPORTED_REQUEST,
-          "topic '%s' cannot be split until its sealed queues of an earlier release are converted; see 'pomelo cluster progress'".formatted(topic.name()));
+          "topic '%s' cannot be split until its sealed queues of an earlier release are converted; see 'pomelo cluster progress'"
+              .formatted(topic.name()));
     }
     if (!listMovesOfTopic(metadata, topic.name()).isEmpty()) {
-      throw new PomeloException(ErrorCode.METADATA_STALE, "topic '%s' is not split until the moves of its queues have ended".formatted(topic.name()));
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "topic '%s' is not split until the moves of its queues have ended"
+              .formatted(topic.name()));
     }
     boolean wasColocated = placer.isColocated(topic.topicId());
     ClusterMetadata next = placer.splitQueues(metadata, topic, queueCount);
@@ -110,7 +122,8 @@ public final class ShardCatalog {
   /** Returns the moves that must end before a split of the topic {@code name}. */
   public static List<ShardMove> listMovesOfTopic(ClusterMetadata metadata, String name) {
     return metadata.getShards().moves().stream()
-        .filter(move -> move.mappings().stream().anyMatch(mapping -> mapping.topicName().equals(name)))
+        .filter(
+            move -> move.mappings().stream().anyMatch(mapping -> mapping.topicName().equals(name)))
         .toList();
   }
 
@@ -153,7 +166,8 @@ public final class ShardCatalog {
   }
 
   public static boolean isOfEarlierGeneration(ClusterMetadata metadata, ShardMove move) {
-    return RestoreGeneration.getGeneration(move.moveId()) < RestoreGeneration.getGeneration(metadata.getVersion());
+    return RestoreGeneration.getGeneration(move.moveId())
+        < RestoreGeneration.getGeneration(metadata.getVersion());
   }
 
   /**
@@ -183,13 +197,21 @@ public final class ShardCatalog {
     LayoutEditor editor = new LayoutEditor(metadata);
     return switch (step.action()) {
       case ENABLE_SHARDS -> isCurrent ? enableShards(metadata) : metadata;
-      case APPLY_PLAN -> isCurrent && step.id() == requestCount ? applyPlan(metadata, step.plan()) : metadata;
+      case APPLY_PLAN ->
+          isCurrent && step.id() == requestCount ? applyPlan(metadata, step.plan()) : metadata;
       case ALIGN_TOPICS -> isCurrent ? finishAlignment(placer.alignTopics(metadata)) : metadata;
-      case BEGIN_MOVE -> isCurrent ? placer.beginMove(metadata, shards.getShard((int) step.id())) : metadata;
-      case CANCEL_MOVE -> state == ShardMove.State.COPYING ? editor.cancelMove(step.id()).build() : metadata;
-      case PUBLISH_HANDOVER -> move != null && move.isPending() ? updateGroupRanges(editor.publishHandover(step.id()).build()) : metadata;
-      case END_CANCELLED_MOVE -> state == ShardMove.State.CANCELLING ? editor.endMove(step.id()).build() : metadata;
-      case END_MOVE -> state == ShardMove.State.HANDED_OVER ? editor.endMove(step.id()).build() : metadata;
+      case BEGIN_MOVE ->
+          isCurrent ? placer.beginMove(metadata, shards.getShard((int) step.id())) : metadata;
+      case CANCEL_MOVE ->
+          state == ShardMove.State.COPYING ? editor.cancelMove(step.id()).build() : metadata;
+      case PUBLISH_HANDOVER ->
+          move != null && move.isPending()
+              ? updateGroupRanges(editor.publishHandover(step.id()).build())
+              : metadata;
+      case END_CANCELLED_MOVE ->
+          state == ShardMove.State.CANCELLING ? editor.endMove(step.id()).build() : metadata;
+      case END_MOVE ->
+          state == ShardMove.State.HANDED_OVER ? editor.endMove(step.id()).build() : metadata;
     };
   }
 
@@ -217,10 +239,19 @@ public final class ShardCatalog {
   /** Readers of {@link GroupMetadata#hashRange} need to know which groups have co-located keys. */
   private static ClusterMetadata updateGroupRanges(ClusterMetadata metadata) {
     Map<Integer, HashRange> rangesByGroupId = new HashMap<>();
-    metadata.getShards().listColocatedShards().forEach(shard -> rangesByGroupId.putIfAbsent(shard.groupId(), shard.hashRange()));
+    metadata
+        .getShards()
+        .listColocatedShards()
+        .forEach(shard -> rangesByGroupId.putIfAbsent(shard.groupId(), shard.hashRange()));
     List<GroupMetadata> groups =
         metadata.getGroups().stream()
-            .map(group -> new GroupMetadata(group.groupId(), rangesByGroupId.get(group.groupId()), group.status(), group.initialDirectoryIds()))
+            .map(
+                group ->
+                    new GroupMetadata(
+                        group.groupId(),
+                        rangesByGroupId.get(group.groupId()),
+                        group.status(),
+                        group.initialDirectoryIds()))
             .toList();
     return groups.equals(metadata.getGroups())
         ? metadata

@@ -5,11 +5,13 @@ import io.pomelo.controller.placement.ShardAssignment;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import java.util.List;
+
 /**
  * A command of the controller's leader that changes shards or moves. It needs format version 4.
  * Changes of topics do not outdate it, so they cannot postpone a move.
  *
- * @param shardsVersion the version of the shard table on which the leader based a plan or a new move
+ * @param shardsVersion the version of the shard table on which the leader based a plan or a new
+ *     move
  * @param id the argument that {@code action} defines
  * @param plan empty except for {@link Action#APPLY_PLAN}
  */
@@ -41,11 +43,15 @@ public record ShardStep(Action action, long shardsVersion, long id, List<ShardAs
 
   public static ShardStep decode(ByteBuf source) {
     return new ShardStep(
-        Wire.readEnum(source, ACTIONS), source.readLong(), source.readLong(), Wire.readList(source, ShardAssignment::decode));
+        Wire.readEnum(source, ACTIONS),
+        source.readLong(),
+        source.readLong(),
+        Wire.readList(source, ShardAssignment::decode));
   }
 
   @Override
   public void encode(ByteBuf target) {
-    Wire.writeList(target.writeByte(ACTIONS.indexOf(action)).writeLong(shardsVersion).writeLong(id), plan);
+    Wire.writeList(
+        target.writeByte(ACTIONS.indexOf(action)).writeLong(shardsVersion).writeLong(id), plan);
   }
 }

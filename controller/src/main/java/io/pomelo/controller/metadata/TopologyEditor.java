@@ -148,13 +148,15 @@ final class TopologyEditor implements Encodable {
     if (!metadata.getShards().isEnabled()) {
       return divideHashes(metadata, groups);
     }
-    return groups.equals(metadata.getGroups()) ? metadata : metadata.changeTopology(metadata.getNodes(), groups, metadata.getControllerNodeIds());
+    return groups.equals(metadata.getGroups())
+        ? metadata
+        : metadata.changeTopology(metadata.getNodes(), groups, metadata.getControllerNodeIds());
   }
 
   /**
-   * Gives each active one of {@code groups} an equal, contiguous hash range, as release 0.3.0
- * does. A difference from the current owners later makes the shards rebalance.
- */
+   * Gives each active one of {@code groups} an equal, contiguous hash range, as release 0.3.0 does.
+   * A difference from the current owners later makes the shards rebalance.
+   */
   ClusterMetadata divideHashes(ClusterMetadata metadata, List<GroupMetadata> groups) {
     int activeCount = (int) groups.stream().filter(GroupMetadata::isActive).count();
     List<GroupMetadata> divided = new ArrayList<>();

@@ -1,18 +1,18 @@
 package io.pomelo.controller.operation;
 
-import io.pomelo.protocol.FormatVersion;
-import io.pomelo.protocol.move.MoveReport;
-import org.jspecify.annotations.Nullable;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.move.MoveReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The latest report of each group, for one term of the controller's leadership. */
 final class GroupReports {
@@ -37,12 +37,6 @@ final class GroupReports {
             Set.copyOf(report.finishedQueueIds()),
             appliedVersion,
             clock.getMonotonicNanos()));
-  }
-
-  /** Returns 0 for a group without a report. */
-  int getFormatVersion(int groupId) {
-    Entry entry = entriesByGroupId.get(groupId);
-    return entry == null ? 0 : entry.report().formatVersion();
   }
 
   boolean hasApplied(int groupId, long version) {
@@ -80,7 +74,12 @@ final class GroupReports {
 
   @Nullable MoveReport findMoveReport(int groupId, long moveId) {
     Entry entry = entriesByGroupId.get(groupId);
-    return entry == null ? null : entry.report().moves().stream().filter(move -> move.moveId() == moveId).findFirst().orElse(null);
+    return entry == null
+        ? null
+        : entry.report().moves().stream()
+            .filter(move -> move.moveId() == moveId)
+            .findFirst()
+            .orElse(null);
   }
 
   int countGivenUpQueues(int groupId) {

@@ -1,16 +1,15 @@
 package io.pomelo.controller.operation;
 
+import io.pomelo.controller.metadata.MetadataCatalog;
 import io.pomelo.controller.metadata.ShardCatalog;
 import io.pomelo.controller.metadata.ShardStep;
-import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.ShardMove;
-import io.pomelo.controller.metadata.MetadataCatalog;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.NodeRequestSender;
-import io.pomelo.protocol.metadata.LayoutChange;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
+import io.pomelo.protocol.metadata.ShardMove;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +36,12 @@ final class LayoutGate {
    * @param planner returns the metadata after the change
    * @param splitTopicName the topic whose moves must end first; null for a {@link ShardStep}
    */
-  private record Change(Supplier<ClusterMetadata> planner, @Nullable String splitTopicName, Runnable proposal, Consumer<PomeloException> failureHandler, long deadlineNanos) {}
+  private record Change(
+      Supplier<ClusterMetadata> planner,
+      @Nullable String splitTopicName,
+      Runnable proposal,
+      Consumer<PomeloException> failureHandler,
+      long deadlineNanos) {}
 
   private final MetadataCatalog catalog;
   private final Clock clock;
@@ -89,8 +93,14 @@ final class LayoutGate {
     if (!blockingMoves.isEmpty()) {
       if (nowNanos - change.deadlineNanos() >= 0) {
         ShardMove move = blockingMoves.getFirst();
-        changes.remove().failureHandler().accept(new PomeloException(ErrorCode.OVERLOADED,
-            "the split waits until groups %d and %d have ended the move of shard %d".formatted(move.sourceGroupId(), move.targetGroupId(), move.shardId())));
+        changes
+            .remove()
+            .failureHandler()
+            .accept(
+                new PomeloException(
+                    ErrorCode.OVERLOADED,
+                    "the split waits until groups %d and %d have ended the move of shard %d"
+                        .formatted(move.sourceGroupId(), move.targetGroupId(), move.shardId())));
         round = null;
       }
       return;
@@ -125,7 +135,8 @@ final class LayoutGate {
    * Ends the wait for the version of a step that had no effect. Otherwise only another change would
    * end it, and that change would outdate the next attempt too.
    */
-  void onStepApplied() { if (isLastProposalStep) {
+  void onStepApplied() {
+    if (isLastProposalStep) {
       applyDeadlineNanos = clock.getMonotonicNanos();
     }
   }
@@ -137,12 +148,23 @@ final class LayoutGate {
     changes.forEach(change -> change.failureHandler().accept(failure));
   }
 
-  private void submitChange(Supplier<ClusterMetadata> planner, @Nullable String splitTopicName, Runnable proposal, Consumer<PomeloException> failureHandler) {
-    changes.add(new Change(planner, splitTopicName, proposal, failureHandler, clock.getMonotonicNanos() + RESERVATION_TIMEOUT_NANOS));
+  private void submitChange(
+      Supplier<ClusterMetadata> planner,
+      @Nullable String splitTopicName,
+      Runnable proposal,
+      Consumer<PomeloException> failureHandler) {
+    changes.add(
+        new Change(
+            planner,
+            splitTopicName,
+            proposal,
+            failureHandler,
+            clock.getMonotonicNanos() + RESERVATION_TIMEOUT_NANOS));
   }
 
   private boolean isApplyPending() {
-    return catalog.getMetadata().getVersion() == proposedBaseVersion && clock.getMonotonicNanos() - applyDeadlineNanos < 0;
+    return catalog.getMetadata().getVersion() == proposedBaseVersion
+        && clock.getMonotonicNanos() - applyDeadlineNanos < 0;
   }
 
   private List<ShardMove> listBlockingMoves(Change change) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+
 /** Asks the leader of every group for its load, once. */
 final class LoadSurvey {
   /** Bounds the controller's memory and the planner's work in a large cluster. */
@@ -29,17 +30,27 @@ final class LoadSurvey {
   LoadSurvey(ClusterMetadata metadata, Clock clock) {
     this.clock = clock;
     deadlineNanos = clock.getMonotonicNanos() + TIMEOUT_NANOS;
-    request = new DescribeLoadRequest(DescribeLoadRequest.ALL_TOPICS, MAX_TOTAL_SAMPLE_COUNT / metadata.getGroups().size());
+    request =
+        new DescribeLoadRequest(
+            DescribeLoadRequest.ALL_TOPICS, MAX_TOTAL_SAMPLE_COUNT / metadata.getGroups().size());
     for (GroupMetadata group : metadata.getGroups()) {
       int groupId = group.groupId();
-      if (group.isActive() || metadata.getShards().shards().stream().anyMatch(shard -> shard.groupId() == groupId)) {
-        callsByGroupId.put(groupId, new LeaderCall(metadata.listGroupNodes(groupId), clock, body -> loadsByGroupId.put(groupId, GroupLoad.decode(body))));
+      if (group.isActive()
+          || metadata.getShards().shards().stream().anyMatch(shard -> shard.groupId() == groupId)) {
+        callsByGroupId.put(
+            groupId,
+            new LeaderCall(
+                metadata.listGroupNodes(groupId),
+                clock,
+                body -> loadsByGroupId.put(groupId, GroupLoad.decode(body))));
       }
     }
   }
 
   void sendRequests(NodeRequestSender sender) {
-    callsByGroupId.values().forEach(call -> call.sendIfDue(sender, FrameType.DESCRIBE_LOAD, () -> request));
+    callsByGroupId
+        .values()
+        .forEach(call -> call.sendIfDue(sender, FrameType.DESCRIBE_LOAD, () -> request));
   }
 
   List<Integer> listAwaitedGroupIds() {

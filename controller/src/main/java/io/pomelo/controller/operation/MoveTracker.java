@@ -1,11 +1,11 @@
 package io.pomelo.controller.operation;
 
-import io.pomelo.bench.report.Shard;
 import io.pomelo.controller.metadata.ShardCatalog;
 import io.pomelo.controller.metadata.ShardStep;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.growth.MoveProgress;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.Shard;
 import io.pomelo.protocol.metadata.ShardMove;
 import io.pomelo.protocol.metadata.ShardTable;
 import io.pomelo.protocol.move.MoveReport;
@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /** Derives each running move's next step and its progress from the groups' reports. */
 final class MoveTracker {
   /** What this leader has seen of a move. */
@@ -51,20 +52,29 @@ final class MoveTracker {
       }
       boolean isKnown =
           IntStream.of(move.sourceGroupId(), move.targetGroupId())
-              .allMatch(groupId -> metadata.getTopology().findGroup(groupId) == null || reports.hasApplied(groupId, observation.handoverVersion));
+              .allMatch(
+                  groupId ->
+                      metadata.getTopology().findGroup(groupId) == null
+                          || reports.hasApplied(groupId, observation.handoverVersion));
       return isKnown ? ShardStep.Action.END_MOVE : null;
     }
-    if (target != null && (observation.firstCopiedBytes < 0 || target.copiedBytes() < observation.firstCopiedBytes)) {
+    if (target != null
+        && (observation.firstCopiedBytes < 0
+            || target.copiedBytes() < observation.firstCopiedBytes)) {
       observation.firstCopiedBytes = target.copiedBytes();
       observation.firstCopyMs = clock.getMonotonicMs();
     }
-    if (hasStage(source, MoveReport.Stage.HANDED_OVER) || hasStage(target, MoveReport.Stage.ACTIVE)) {
+    if (hasStage(source, MoveReport.Stage.HANDED_OVER)
+        || hasStage(target, MoveReport.Stage.ACTIVE)) {
       return ShardStep.Action.PUBLISH_HANDOVER;
     }
     // A restored source may have lost a handover that its target has acted on.
     boolean isTargetKnown =
-        !ShardCatalog.isOfEarlierGeneration(metadata, move) || reports.hasApplied(move.targetGroupId(), move.moveId());
-    return move.state() == ShardMove.State.CANCELLING && hasStage(source, MoveReport.Stage.CANCELLED) && isTargetKnown
+        !ShardCatalog.isOfEarlierGeneration(metadata, move)
+            || reports.hasApplied(move.targetGroupId(), move.moveId());
+    return move.state() == ShardMove.State.CANCELLING
+            && hasStage(source, MoveReport.Stage.CANCELLED)
+            && isTargetKnown
         ? ShardStep.Action.END_CANCELLED_MOVE
         : null;
   }
@@ -78,12 +88,23 @@ final class MoveTracker {
     }
     List<MoveProgress> progress = new ArrayList<>();
     for (ShardMove move : shards.moves()) {
-      progress.add(describeMove(move, namesByTopicId.getOrDefault(shards.getShard(move.shardId()).topicId(), "")));
+      progress.add(
+          describeMove(
+              move, namesByTopicId.getOrDefault(shards.getShard(move.shardId()).topicId(), "")));
     }
     for (Shard shard : shards.shards()) {
-      if (shard.plannedGroupId() != shard.groupId() && shards.findMoveOfShard(shard.shardId()) == null) {
+      if (shard.plannedGroupId() != shard.groupId()
+          && shards.findMoveOfShard(shard.shardId()) == null) {
         progress.add(
-            new MoveProgress(shard.shardId(), namesByTopicId.getOrDefault(shard.topicId(), ""), shard.groupId(), shard.plannedGroupId(), MoveProgress.State.PLANNED, 0, 0, MoveProgress.UNKNOWN_TIME));
+            new MoveProgress(
+                shard.shardId(),
+                namesByTopicId.getOrDefault(shard.topicId(), ""),
+                shard.groupId(),
+                shard.plannedGroupId(),
+                MoveProgress.State.PLANNED,
+                0,
+                0,
+                MoveProgress.UNKNOWN_TIME));
       }
     }
     return progress;
@@ -91,9 +112,12 @@ final class MoveTracker {
 
   private MoveProgress describeMove(ShardMove move, String topicName) {
     MoveReport report =
-        Objects.requireNonNullElse(reports.findMoveReport(move.targetGroupId(), move.moveId()), new MoveReport(move.moveId(), MoveReport.Stage.COPYING));
+        Objects.requireNonNullElse(
+            reports.findMoveReport(move.targetGroupId(), move.moveId()),
+            new MoveReport(move.moveId(), MoveReport.Stage.COPYING));
     Observation observation = getObservation(move);
-    long observedBytes = observation.firstCopiedBytes < 0 ? 0 : report.copiedBytes() - observation.firstCopiedBytes;
+    long observedBytes =
+        observation.firstCopiedBytes < 0 ? 0 : report.copiedBytes() - observation.firstCopiedBytes;
     return new MoveProgress(
         move.shardId(),
         topicName,
@@ -104,7 +128,10 @@ final class MoveTracker {
         report.remainingBytes(),
         observedBytes <= 0
             ? MoveProgress.UNKNOWN_TIME
-            : (long) ((double) report.remainingBytes() / observedBytes * (clock.getMonotonicMs() - observation.firstCopyMs)));
+            : (long)
+                ((double) report.remainingBytes()
+                    / observedBytes
+                    * (clock.getMonotonicMs() - observation.firstCopyMs)));
   }
 
   private Observation getObservation(ShardMove move) {

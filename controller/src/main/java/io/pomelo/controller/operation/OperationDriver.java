@@ -1,13 +1,16 @@
 package io.pomelo.controller.operation;
 
 import io.pomelo.controller.metadata.CatalogStep;
+import io.pomelo.controller.metadata.CatalogStep.Action;
 import io.pomelo.controller.metadata.MetadataCatalog;
+import io.pomelo.controller.metadata.MetadataCatalog.UnpublishedMove;
 import io.pomelo.controller.metadata.MetadataRecovery;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.GrowthStatus;
 import io.pomelo.protocol.growth.GrowthWait;
+import io.pomelo.protocol.growth.GrowthWait.Cause;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
@@ -28,9 +31,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.pomelo.controller.metadata.CatalogStep.Action;
-import io.pomelo.controller.metadata.MetadataCatalog.UnpublishedMove;
-import io.pomelo.protocol.growth.GrowthWait.Cause;
 
 /**
  * Runs the controller's multi-step operations for one term of leadership: the recovery, the
@@ -55,7 +55,8 @@ public final class OperationDriver {
   private long nextCheckNanos;
   private long nextRemovalNanos;
 
-  public OperationDriver(MetadataCatalog catalog, ReplicatedLog log, Proposer proposer, Clock clock) {
+  public OperationDriver(
+      MetadataCatalog catalog, ReplicatedLog log, Proposer proposer, Clock clock) {
     this.catalog = catalog;
     this.log = log;
     this.proposer = proposer;
@@ -118,7 +119,9 @@ public final class OperationDriver {
   public void proposeStep(Action action, List<Integer> ids) {
     if (!isStepInFlight) {
       isStepInFlight = true;
-      proposer.proposeCommand(CatalogStep.COMMAND_TYPE, new CatalogStep(catalog.getMetadata().getVersion(), action, ids));
+      proposer.proposeCommand(
+          CatalogStep.COMMAND_TYPE,
+          new CatalogStep(catalog.getMetadata().getVersion(), action, ids));
     }
   }
 
@@ -129,14 +132,23 @@ public final class OperationDriver {
   public GrowthStatus describeGrowth() {
     ClusterMetadata metadata = catalog.getMetadata();
     Set<Integer> movingGroupIds = reassignments.listMovingGroupIds();
-    Optional.ofNullable(catalog.getUnpublishedMove()).ifPresent(move -> movingGroupIds.add(move.groupId()));
-    Optional.ofNullable(metadata.getUnconfirmedSeal()).ifPresent(seal -> movingGroupIds.add(seal.groupId()));
+    Optional.ofNullable(catalog.getUnpublishedMove())
+        .ifPresent(move -> movingGroupIds.add(move.groupId()));
+    Optional.ofNullable(metadata.getUnconfirmedSeal())
+        .ifPresent(seal -> movingGroupIds.add(seal.groupId()));
     return new GrowthStatus(
         metadata.getVersion(),
         List.copyOf(movingGroupIds),
         listDrainingGroupIds(),
-        metadata.streamTopics().flatMap(topic -> topic.sealedRanges().stream()).mapToLong(QueueRange::queueCount).sum(),
-        Stream.concat(metadata.getGroups().stream().flatMap(group -> listWaits(group).stream()), reassignments.listWaits(movingGroupIds).stream()).toList(),
+        metadata
+            .streamTopics()
+            .flatMap(topic -> topic.sealedRanges().stream())
+            .mapToLong(QueueRange::queueCount)
+            .sum(),
+        Stream.concat(
+                metadata.getGroups().stream().flatMap(group -> listWaits(group).stream()),
+                reassignments.listWaits(movingGroupIds).stream())
+            .toList(),
         reassignments.listProgress());
   }
 
@@ -144,7 +156,12 @@ public final class OperationDriver {
     int groupId = group.groupId();
     List<GrowthWait> waits = new ArrayList<>();
     if (!reports.isAvailable(groupId, 0)) {
-      waits.add(new GrowthWait(groupId, Cause.GROUP_UNAVAILABLE, "", "no leader of the group has reported to the controller for 2s"));
+      waits.add(
+          new GrowthWait(
+              groupId,
+              Cause.GROUP_UNAVAILABLE,
+              "",
+              "no leader of the group has reported to the controller for 2s"));
     }
     if (!group.isActive()) {
       for (int nodeId : listControllerNodeIds(groupId)) {
@@ -154,12 +171,22 @@ public final class OperationDriver {
                 Cause.CONTROLLER_MEMBER,
                 "",
                 "node %d leaves the controller once three nodes of active groups run a release with its format version %d, and have caught up; its nodes are %s"
-                    .formatted(nodeId, log.getFormatVersion(), catalog.getMetadata().getControllerNodeIds())));
+                    .formatted(
+                        nodeId,
+                        log.getFormatVersion(),
+                        catalog.getMetadata().getControllerNodeIds())));
       }
     }
     int queueCount = reports.countGivenUpQueues(groupId);
     if (queueCount > 0) {
-      waits.add(new GrowthWait(groupId, Cause.HISTORY, "", "the new owners of " + queueCount + " queues are copying their acknowledged messages"));
+      waits.add(
+          new GrowthWait(
+              groupId,
+              Cause.HISTORY,
+              "",
+              "the new owners of "
+                  + queueCount
+                  + " queues are copying their acknowledged messages"));
     }
     waits.addAll(reports.listWaits(groupId));
     return waits;
@@ -219,12 +246,17 @@ public final class OperationDriver {
   private boolean isEmpty(int groupId) {
     ClusterMetadata metadata = catalog.getMetadata();
     ShardTable shards = metadata.getShards();
-    boolean hasGivenUpShards = shards.shards().stream().anyMatch(shard -> shard.formerGroupIds().contains(groupId));
+    boolean hasGivenUpShards =
+        shards.shards().stream().anyMatch(shard -> shard.formerGroupIds().contains(groupId));
     return (shards.isEnabled() || !catalog.listPendingMoves().containsKey(groupId))
-        && shards.shards().stream().noneMatch(shard -> shard.groupId() == groupId || shard.plannedGroupId() == groupId)
-        && shards.moves().stream().noneMatch(move -> move.sourceGroupId() == groupId || move.targetGroupId() == groupId)
+        && shards.shards().stream()
+            .noneMatch(shard -> shard.groupId() == groupId || shard.plannedGroupId() == groupId)
+        && shards.moves().stream()
+            .noneMatch(move -> move.sourceGroupId() == groupId || move.targetGroupId() == groupId)
         && metadata.streamTopics().allMatch(topic -> topic.listRanges(groupId).isEmpty())
-        && (!hasGivenUpShards || (reports.hasApplied(groupId, shards.version()) && reports.countGivenUpQueues(groupId) == 0));
+        && (!hasGivenUpShards
+            || (reports.hasApplied(groupId, shards.version())
+                && reports.countGivenUpQueues(groupId) == 0));
   }
 
   private List<Integer> listDrainingGroupIds() {
@@ -241,5 +273,4 @@ public final class OperationDriver {
         .filter(metadata.getControllerNodeIds()::contains)
         .toList();
   }
-
 }

@@ -1,8 +1,8 @@
 package io.pomelo.controller.operation;
 
-import io.pomelo.bench.report.Shard;
 import io.pomelo.controller.metadata.MetadataCatalog;
 import io.pomelo.controller.metadata.ShardStep;
+import io.pomelo.controller.metadata.ShardStep.Action;
 import io.pomelo.controller.placement.RebalancePlanner;
 import io.pomelo.controller.placement.ShardAssignment;
 import io.pomelo.protocol.Clock;
@@ -14,11 +14,13 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.GrowthWait;
+import io.pomelo.protocol.growth.GrowthWait.Cause;
 import io.pomelo.protocol.growth.MoveProgress;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.QueueMapping;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
+import io.pomelo.protocol.metadata.Shard;
 import io.pomelo.protocol.metadata.ShardMove;
 import io.pomelo.protocol.metadata.ShardTable;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -30,7 +32,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -38,8 +39,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.pomelo.controller.metadata.ShardStep.Action;
-import io.pomelo.protocol.growth.GrowthWait.Cause;
 
 /**
  * Proposes the steps that plan a rebalance and bring each shard to its planned owner, for one term
@@ -83,7 +82,12 @@ public final class ReassignmentDriver {
 
   private @Nullable String sealedTopicName;
 
-  ReassignmentDriver(MetadataCatalog catalog, ReplicatedLog log, Proposer proposer, Clock clock, GroupReports reports) {
+  ReassignmentDriver(
+      MetadataCatalog catalog,
+      ReplicatedLog log,
+      Proposer proposer,
+      Clock clock,
+      GroupReports reports) {
     this.catalog = catalog;
     this.log = log;
     this.proposer = proposer;
@@ -99,7 +103,10 @@ public final class ReassignmentDriver {
     Runnable proposal = () -> proposer.proposeRequest(request, request.type().getCode(), raise);
     if (topic != null && raise.queueCount() > topic.getQueueCount()) {
       checkShardsEnabled("a split");
-      gate.submitSplit(raise, proposal, failure -> request.sendError(failure.getErrorCode(), failure.getMessage()));
+      gate.submitSplit(
+          raise,
+          proposal,
+          failure -> request.sendError(failure.getErrorCode(), failure.getMessage()));
     } else if (catalog.getMetadata().getShards().isEnabled() || topic != null) {
       proposal.run();
     } else {
@@ -112,7 +119,8 @@ public final class ReassignmentDriver {
   public void submitDryRun(Request request) {
     checkShardsEnabled("a rebalance");
     if (dryRuns.size() >= MAX_WAITING_DRY_RUNS) {
-      throw new PomeloException(ErrorCode.OVERLOADED, MAX_WAITING_DRY_RUNS + " requests for a plan are waiting");
+      throw new PomeloException(
+          ErrorCode.OVERLOADED, MAX_WAITING_DRY_RUNS + " requests for a plan are waiting");
     }
     dryRuns.add(request);
   }
@@ -144,12 +152,18 @@ public final class ReassignmentDriver {
       return;
     }
     long nowNanos = clock.getMonotonicNanos();
-    refusalsByShardId.values().removeIf(refusal -> refusal.metadataVersion() != metadata.getVersion() || nowNanos - refusal.endNanos() >= 0);
+    refusalsByShardId
+        .values()
+        .removeIf(
+            refusal ->
+                refusal.metadataVersion() != metadata.getVersion()
+                    || nowNanos - refusal.endNanos() >= 0);
     tracker.removeEndedMoves(metadata.getShards());
     if (advanceMoves(metadata)) {
       return;
     }
-    boolean mayChangeLayout = !isGatedStepInFlight && gate.isEmpty() && !refusalsByShardId.containsKey(ALL_SHARDS);
+    boolean mayChangeLayout =
+        !isGatedStepInFlight && gate.isEmpty() && !refusalsByShardId.containsKey(ALL_SHARDS);
     boolean isIdle = metadata.getShards().moves().isEmpty();
     boolean needsPlan = catalog.getShards().needsPlan(metadata);
     advanceSurvey(metadata, needsPlan && mayChangeLayout && isIdle && findSealedTopic() == null);
@@ -158,7 +172,10 @@ public final class ReassignmentDriver {
     }
     List<Shard> misplaced = listMisplacedShards(metadata);
     if (!misplaced.isEmpty() && findSealedTopic() == null) {
-      misplaced.stream().filter(shard -> canBeginMove(metadata, shard)).findFirst().ifPresent(shard -> submitStep(Action.BEGIN_MOVE, shard.shardId(), List.of()));
+      misplaced.stream()
+          .filter(shard -> canBeginMove(metadata, shard))
+          .findFirst()
+          .ifPresent(shard -> submitStep(Action.BEGIN_MOVE, shard.shardId(), List.of()));
     } else if (isIdle && catalog.getShards().needsAlignment() && findSealedTopic() == null) {
       submitStep(Action.ALIGN_TOPICS, 0, List.of());
     }
@@ -166,7 +183,10 @@ public final class ReassignmentDriver {
 
   /** A step that a limit has refused is tried again after a delay, or a change to the metadata. */
   public void onStepApplied(ShardStep step, @Nullable String refusal) {
-    boolean isGated = step.action() == Action.APPLY_PLAN || step.action() == Action.ALIGN_TOPICS || step.action() == Action.BEGIN_MOVE;
+    boolean isGated =
+        step.action() == Action.APPLY_PLAN
+            || step.action() == Action.ALIGN_TOPICS
+            || step.action() == Action.BEGIN_MOVE;
     if (isGated) {
       isGatedStepInFlight = false;
       gate.onStepApplied();
@@ -177,7 +197,10 @@ public final class ReassignmentDriver {
       LOGGER.warn("Cannot move shards: {}", refusal);
       refusalsByShardId.put(
           step.action() == Action.BEGIN_MOVE ? (int) step.id() : ALL_SHARDS,
-          new Refusal(refusal, catalog.getMetadata().getVersion(), clock.getMonotonicNanos() + REFUSAL_DELAY_NANOS));
+          new Refusal(
+              refusal,
+              catalog.getMetadata().getVersion(),
+              clock.getMonotonicNanos() + REFUSAL_DELAY_NANOS));
     }
   }
 
@@ -188,9 +211,11 @@ public final class ReassignmentDriver {
     if (!shards.isEnabled()) {
       return new TreeSet<>(catalog.listPendingMoves().keySet());
     }
-    boolean isUnplanned = catalog.getShards().needsPlan(metadata) || catalog.getShards().needsAlignment();
+    boolean isUnplanned =
+        catalog.getShards().needsPlan(metadata) || catalog.getShards().needsAlignment();
     Set<Integer> groupIds = new TreeSet<>();
-    (isUnplanned ? shards.shards() : listMisplacedShards(metadata)).forEach(shard -> groupIds.add(shard.groupId()));
+    (isUnplanned ? shards.shards() : listMisplacedShards(metadata))
+        .forEach(shard -> groupIds.add(shard.groupId()));
     shards.moves().forEach(move -> groupIds.add(move.sourceGroupId()));
     return groupIds;
   }
@@ -212,18 +237,32 @@ public final class ReassignmentDriver {
     if (!shards.isEnabled() && missingUpgrade != null) {
       waits.add(new GrowthWait(firstGroupId, Cause.FORMAT_VERSION, "", "a move " + missingUpgrade));
     } else if (sealedTopic != null) {
-      waits.add(new GrowthWait(firstGroupId, Cause.SEALED_QUEUES, "", "no shard moves until the sealed queues of an earlier release are converted, such as those of topic '" + sealedTopic + "'"));
+      waits.add(
+          new GrowthWait(
+              firstGroupId,
+              Cause.SEALED_QUEUES,
+              "",
+              "no shard moves until the sealed queues of an earlier release are converted, such as those of topic '"
+                  + sealedTopic
+                  + "'"));
     }
     refusalsByShardId.forEach(
         (shardId, refusal) -> {
           Shard shard = shards.findShard(shardId);
-          waits.add(new GrowthWait(shard == null ? firstGroupId : shard.groupId(), Cause.LIMIT_EXCEEDED, "", refusal.message()));
+          waits.add(
+              new GrowthWait(
+                  shard == null ? firstGroupId : shard.groupId(),
+                  Cause.LIMIT_EXCEEDED,
+                  "",
+                  refusal.message()));
         });
     for (ShardMove move : shards.moves()) {
       for (int groupId : List.of(move.sourceGroupId(), move.targetGroupId())) {
         MoveReport report = reports.findMoveReport(groupId, move.moveId());
         if (report != null && !report.waitCause().isEmpty()) {
-          waits.add(new GrowthWait(groupId, Cause.MOVE, "", "shard " + move.shardId() + ": " + report.waitCause()));
+          waits.add(
+              new GrowthWait(
+                  groupId, Cause.MOVE, "", "shard " + move.shardId() + ": " + report.waitCause()));
         }
       }
     }
@@ -238,7 +277,12 @@ public final class ReassignmentDriver {
         action = Action.CANCEL_MOVE;
       }
       if (action != null) {
-        LOGGER.info("Shard {}, from group {} to group {}: {}", move.shardId(), move.sourceGroupId(), move.targetGroupId(), action);
+        LOGGER.info(
+            "Shard {}, from group {} to group {}: {}",
+            move.shardId(),
+            move.sourceGroupId(),
+            move.targetGroupId(),
+            action);
         if (action == Action.END_CANCELLED_MOVE) {
           cancelledMoves.add(move);
         }
@@ -252,9 +296,20 @@ public final class ReassignmentDriver {
   private void releaseCancelledMoves(NodeRequestSender sender) {
     for (ShardMove move : cancelledMoves) {
       ClusterMetadata metadata = catalog.getMetadata();
-      Encodable release = ReservationRound.createRelease(move.mappings().stream().map(QueueMapping::topicId).distinct().toList(), move.moveId() - 1);
+      Encodable release =
+          ReservationRound.createRelease(
+              move.mappings().stream().map(QueueMapping::topicId).distinct().toList(),
+              move.moveId() - 1);
       // Only the leader among them accepts it.
-      metadata.listGroupNodes(move.targetGroupId()).forEach(node -> sender.sendRequest(node.nodeId(), FrameType.RESERVE_QUEUES, release, NodeRequestSender.IGNORE_OUTCOME));
+      metadata
+          .listGroupNodes(move.targetGroupId())
+          .forEach(
+              node ->
+                  sender.sendRequest(
+                      node.nodeId(),
+                      FrameType.RESERVE_QUEUES,
+                      release,
+                      NodeRequestSender.IGNORE_OUTCOME));
     }
     cancelledMoves.clear();
   }
@@ -271,10 +326,13 @@ public final class ReassignmentDriver {
       dryRuns.clear();
       if (submitsPlan) {
         LOGGER.info("Planned a rebalance with {} moves", plan.describePlan().moves().size());
-        submitStep(Action.APPLY_PLAN, catalog.getShards().getRequestCount(), plan.listAssignments());
+        submitStep(
+            Action.APPLY_PLAN, catalog.getShards().getRequestCount(), plan.listAssignments());
       }
     } else if (survey.hasTimedOut()) {
-      failDryRuns(ErrorCode.OVERLOADED, "broker groups " + survey.listAwaitedGroupIds() + " have not reported their load");
+      failDryRuns(
+          ErrorCode.OVERLOADED,
+          "broker groups " + survey.listAwaitedGroupIds() + " have not reported their load");
       survey = null;
     }
   }
@@ -285,7 +343,9 @@ public final class ReassignmentDriver {
   }
 
   private static List<Shard> listMisplacedShards(ClusterMetadata metadata) {
-    return metadata.getShards().shards().stream().filter(shard -> shard.plannedGroupId() != shard.groupId()).toList();
+    return metadata.getShards().shards().stream()
+        .filter(shard -> shard.plannedGroupId() != shard.groupId())
+        .toList();
   }
 
   private boolean canBeginMove(ClusterMetadata metadata, Shard shard) {
@@ -296,8 +356,14 @@ public final class ReassignmentDriver {
     return !refusalsByShardId.containsKey(shard.shardId())
         && reports.isAvailable(sourceId, shardsVersion)
         && reports.isAvailable(targetId, shardsVersion)
-        && moves.stream().noneMatch(move -> move.sourceGroupId() == sourceId || move.targetGroupId() == sourceId || move.sourceGroupId() == targetId)
-        && moves.stream().filter(move -> move.targetGroupId() == targetId).count() < MAX_MOVES_PER_TARGET;
+        && moves.stream()
+            .noneMatch(
+                move ->
+                    move.sourceGroupId() == sourceId
+                        || move.targetGroupId() == sourceId
+                        || move.sourceGroupId() == targetId)
+        && moves.stream().filter(move -> move.targetGroupId() == targetId).count()
+            < MAX_MOVES_PER_TARGET;
   }
 
   private void proposeStep(Action action, long id) {
@@ -312,35 +378,64 @@ public final class ReassignmentDriver {
     gate.submitStep(
         step,
         () -> proposer.proposeCommand(ShardStep.COMMAND_TYPE, step),
-        failure -> onStepApplied(step, failure.getErrorCode() == ErrorCode.LIMIT_EXCEEDED ? failure.getMessage() : null));
+        failure ->
+            onStepApplied(
+                step,
+                failure.getErrorCode() == ErrorCode.LIMIT_EXCEEDED ? failure.getMessage() : null));
   }
 
   private ShardStep createStep(Action action, long id, List<ShardAssignment> plan) {
     return new ShardStep(action, catalog.getMetadata().getShards().version(), id, plan);
   }
 
+  /** Throws the retryable METADATA_STALE unless the whole cluster has format version 4. */
+  public void checkUpgraded(String operation) {
+    String missingUpgrade =
+        catalog.getMetadata().getShards().isEnabled() ? null : describeMissingUpgrade();
+    if (missingUpgrade != null) {
+      throw new PomeloException(ErrorCode.METADATA_STALE, operation + " " + missingUpgrade);
+    }
+  }
+
   private void checkShardsEnabled(String operation) {
+    checkUpgraded(operation);
     if (!catalog.getMetadata().getShards().isEnabled()) {
       throw new PomeloException(
           ErrorCode.METADATA_STALE,
-          operation + " " + Objects.requireNonNullElse(describeMissingUpgrade(), "waits until the controller has created the shards"));
+          operation + " waits until the controller has created the shards");
     }
   }
 
   /** Returns null if the controller and all groups have format version 4. */
   private @Nullable String describeMissingUpgrade() {
     if (log.getFormatVersion() < FormatVersion.V4) {
-      return "needs format version 4 in the controller, which has version " + log.getFormatVersion() + "; finish the upgrade";
+      return "needs format version 4 in the controller, which has version "
+          + log.getFormatVersion()
+          + "; finish the upgrade";
     }
-    List<Integer> groupIds = catalog.getMetadata().getGroups().stream().map(GroupMetadata::groupId).filter(groupId -> !reports.supportsShards(groupId)).toList();
-    return groupIds.isEmpty() ? null : "needs format version 4, which groups " + groupIds + " have not reported; start them, or finish the upgrade";
+    List<Integer> groupIds =
+        catalog.getMetadata().getGroups().stream()
+            .map(GroupMetadata::groupId)
+            .filter(groupId -> !reports.supportsShards(groupId))
+            .toList();
+    return groupIds.isEmpty()
+        ? null
+        : "needs format version 4, which groups "
+            + groupIds
+            + " have not reported; start them, or finish the upgrade";
   }
 
   private @Nullable String findSealedTopic() {
     ClusterMetadata metadata = catalog.getMetadata();
     if (sealsVersion != metadata.getVersion()) {
       sealsVersion = metadata.getVersion();
-      sealedTopicName = metadata.streamTopics().filter(topic -> !topic.sealedRanges().isEmpty()).map(TopicMetadata::name).min(Comparator.naturalOrder()).orElse(null);
+      sealedTopicName =
+          metadata
+              .streamTopics()
+              .filter(topic -> !topic.sealedRanges().isEmpty())
+              .map(TopicMetadata::name)
+              .min(Comparator.naturalOrder())
+              .orElse(null);
     }
     return sealedTopicName;
   }

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Reserves the subscriptions' memory for the queues that a change adds to each broker group. The
  * source of a move answers first, since its subscriptions move with the queues.
@@ -51,22 +52,34 @@ final class ReservationRound {
       next.getShards().moves().stream()
           .filter(other -> other.isPending() && other.targetGroupId() == move.targetGroupId())
           .flatMap(other -> other.mappings().stream())
-          .forEach(mapping -> addQueues(move.targetGroupId(), mapping.topicId(), mapping.sourceRange().queueCount()));
+          .forEach(
+              mapping ->
+                  addQueues(
+                      move.targetGroupId(), mapping.topicId(), mapping.sourceRange().queueCount()));
     }
     for (int groupId : queueCountsByGroupAndTopic.keySet()) {
       if (catalog.getBudgets().hasBudget(groupId)) {
-        callsByGroupId.put(groupId, new LeaderCall(metadata.listGroupNodes(groupId), clock, body -> readResponse(groupId, body)));
+        callsByGroupId.put(
+            groupId,
+            new LeaderCall(
+                metadata.listGroupNodes(groupId), clock, body -> readResponse(groupId, body)));
       }
     }
   }
 
   /** Returns the groups that have not reserved yet. */
   List<Integer> listAwaitedGroupIds() {
-    return callsByGroupId.entrySet().stream().filter(entry -> !entry.getValue().isAnswered()).map(Map.Entry::getKey).toList();
+    return callsByGroupId.entrySet().stream()
+        .filter(entry -> !entry.getValue().isAnswered())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   @Nullable PomeloException getRefusal() {
-    return callsByGroupId.values().stream().flatMap(call -> Stream.ofNullable(call.getRefusal())).findFirst().orElse(null);
+    return callsByGroupId.values().stream()
+        .flatMap(call -> Stream.ofNullable(call.getRefusal()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Sends the requests that are due. */
@@ -88,11 +101,17 @@ final class ReservationRound {
     callsByGroupId.forEach(
         (groupId, call) ->
             sender.sendRequest(
-                call.getNodeId(), FrameType.RESERVE_QUEUES, createRelease(getQueueCounts(groupId).keySet(), baseVersion), NodeRequestSender.IGNORE_OUTCOME));
+                call.getNodeId(),
+                FrameType.RESERVE_QUEUES,
+                createRelease(getQueueCounts(groupId).keySet(), baseVersion),
+                NodeRequestSender.IGNORE_OUTCOME));
   }
 
   static ReserveQueuesRequest createRelease(Collection<Integer> topicIds, long baseVersion) {
-    return new ReserveQueuesRequest(topicIds.stream().map(topicId -> new QueueReservation(topicId, baseVersion, 0, 0)).toList());
+    return new ReserveQueuesRequest(
+        topicIds.stream()
+            .map(topicId -> new QueueReservation(topicId, baseVersion, 0, 0))
+            .toList());
   }
 
   private void addQueues(int groupId, int topicId, int queueCount) {
@@ -105,16 +124,24 @@ final class ReservationRound {
 
   private ReserveQueuesRequest createRequest(int groupId) {
     List<QueueReservation> reservations = new ArrayList<>();
-    getQueueCounts(groupId).forEach(
-        (topicId, queueCount) ->
-            reservations.add(new QueueReservation(topicId, baseVersion, queueCount, movedSubscriptionCountsByTopicId.getOrDefault(topicId, 0))));
+    getQueueCounts(groupId)
+        .forEach(
+            (topicId, queueCount) ->
+                reservations.add(
+                    new QueueReservation(
+                        topicId,
+                        baseVersion,
+                        queueCount,
+                        movedSubscriptionCountsByTopicId.getOrDefault(topicId, 0))));
     return new ReserveQueuesRequest(reservations);
   }
 
   private void readResponse(int groupId, ByteBuf body) {
     if (groupId == sourceGroupId) {
       Iterator<Integer> counts = Wire.readList(body, Wire::readVarInt).iterator();
-      getQueueCounts(groupId).keySet().forEach(topicId -> movedSubscriptionCountsByTopicId.put(topicId, counts.next()));
+      getQueueCounts(groupId)
+          .keySet()
+          .forEach(topicId -> movedSubscriptionCountsByTopicId.put(topicId, counts.next()));
     }
   }
 }

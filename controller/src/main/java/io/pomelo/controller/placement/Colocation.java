@@ -1,9 +1,9 @@
 package io.pomelo.controller.placement;
 
-import io.pomelo.bench.report.Shard;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.LayoutEditor;
 import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.Shard;
 import io.pomelo.protocol.metadata.ShardMove;
 import io.pomelo.protocol.metadata.ShardTable;
 import java.util.LinkedHashMap;
@@ -14,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+
 /**
  * Where the queues of co-located topics must begin and end, for one state of the shards.
  *
@@ -31,7 +32,10 @@ final class Colocation {
     Shard previous = null;
     for (Shard shard : shards.listColocatedShards()) {
       shardsByStart.put(shard.hashRange().start(), shard);
-      if (previous == null || previous.groupId() != shard.groupId() || !isSettled(previous) || !isSettled(shard)) {
+      if (previous == null
+          || previous.groupId() != shard.groupId()
+          || !isSettled(previous)
+          || !isSettled(shard)) {
         segmentStarts.add(shard.hashRange().start());
       }
       previous = shard;
@@ -50,9 +54,14 @@ final class Colocation {
 
   List<HashShare> listSegments() {
     return segmentStarts.stream()
-        .map(start -> new HashShare(
-            getShard(start).groupId(),
-            new HashRange(start, Objects.requireNonNullElse(segmentStarts.higher(start), HashRange.ALL.end()))))
+        .map(
+            start ->
+                new HashShare(
+                    getShard(start).groupId(),
+                    new HashRange(
+                        start,
+                        Objects.requireNonNullElse(
+                            segmentStarts.higher(start), HashRange.ALL.end()))))
         .toList();
   }
 
@@ -66,7 +75,7 @@ final class Colocation {
    * the shard of its hashes. A range in another group gets a shard of its own instead, which is
    * planned to move there. No move may be pending.
    */
- void alignTopic(LayoutEditor editor, String name, LayoutEditor.QueueIdSource ids) {
+  void alignTopic(LayoutEditor editor, String name, LayoutEditor.QueueIdSource ids) {
     editor.splitQueues(name, segmentStarts, ids);
     editor.assignRanges(
         name,
@@ -78,7 +87,8 @@ final class Colocation {
     for (QueueRange range : editor.getTopic(name).queueRanges()) {
       Shard shard = getShard(range.hashRange().start());
       if (shard.shardId() != range.shardId()) {
-        misplacedHashes.merge(List.of(range.shardId(), shard.shardId()), range.hashRange(), HashRange::extendTo);
+        misplacedHashes.merge(
+            List.of(range.shardId(), shard.shardId()), range.hashRange(), HashRange::extendTo);
       }
     }
     misplacedHashes.forEach(
@@ -90,6 +100,5 @@ final class Colocation {
                   : editor.detachQueues(name, current.shardId(), hashes);
           editor.planOwner(shardId, shards.getShard(shardIds.getLast()).plannedGroupId());
         });
-    
   }
 }

@@ -1,6 +1,5 @@
 package io.pomelo.controller.placement;
 
-import java.util.Objects;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.memory.MemoryUse;
@@ -8,6 +7,7 @@ import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.QueueRange;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** The {@linkplain QueueIds rows} that the open and sealed queues of one broker group occupy. */
@@ -71,7 +71,10 @@ public final class GroupRows {
 
   private int findFreeRows(int minRow, int count, long rowLimit) {
     int row = minRow;
-    for (Map.Entry<Integer, Integer> used : endRowsByFirstRow.tailMap(Objects.requireNonNullElse(endRowsByFirstRow.floorKey(minRow), minRow)).entrySet()) {
+    for (Map.Entry<Integer, Integer> used :
+        endRowsByFirstRow
+            .tailMap(Objects.requireNonNullElse(endRowsByFirstRow.floorKey(minRow), minRow))
+            .entrySet()) {
       if (used.getKey() >= row + count) {
         break;
       }

@@ -1,6 +1,7 @@
 package io.pomelo.controller.placement;
 
 import io.pomelo.protocol.growth.GroupLoad;
+import io.pomelo.protocol.growth.GroupLoad.KeyLoad;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.HashRange;
@@ -14,7 +15,6 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import io.pomelo.protocol.growth.GroupLoad.KeyLoad;
 
 /**
  * Divides a total load of 1 among the hashes of the co-located topics and the queues of the others.
@@ -44,28 +44,49 @@ final class LoadModel {
   /** The sum of the sampled load up to and including each hash. */
   private final NavigableMap<Long, Double> cumulativeLoads = new TreeMap<>();
 
-  LoadModel(ClusterMetadata metadata, IntPredicate isColocated, Map<Integer, GroupLoad> loadsByGroupId) {
+  LoadModel(
+      ClusterMetadata metadata, IntPredicate isColocated, Map<Integer, GroupLoad> loadsByGroupId) {
     Collection<GroupLoad> loads = loadsByGroupId.values();
-    double messageRate = loads.stream().mapToDouble(load -> sumRates(load, KeyLoad::messageCount)).sum();
+    double messageRate =
+        loads.stream().mapToDouble(load -> sumRates(load, KeyLoad::messageCount)).sum();
     double byteRate = loads.stream().mapToDouble(load -> sumRates(load, KeyLoad::byteCount)).sum();
-    boolean hasTraffic = byteRate > 0 && loads.stream().mapToLong(GroupLoad::sampleCount).sum() >= (long) MIN_SAMPLE_COUNT * loads.size();
+    boolean hasTraffic =
+        byteRate > 0
+            && loads.stream().mapToLong(GroupLoad::sampleCount).sum()
+                >= (long) MIN_SAMPLE_COUNT * loads.size();
     double diskBytes = loads.stream().mapToDouble(GroupLoad::diskUsedBytes).sum();
-    double fullestDisk = loads.stream().mapToDouble(load -> (double) load.diskUsedBytes() / Math.max(1, load.diskCapacityBytes())).max().orElse(0);
-    double diskWeight = Math.clamp((fullestDisk - DISK_THRESHOLD) * DISK_WEIGHT_SLOPE, 0, MAX_DISK_WEIGHT);
+    double fullestDisk =
+        loads.stream()
+            .mapToDouble(
+                load -> (double) load.diskUsedBytes() / Math.max(1, load.diskCapacityBytes()))
+            .max()
+            .orElse(0);
+    double diskWeight =
+        Math.clamp((fullestDisk - DISK_THRESHOLD) * DISK_WEIGHT_SLOPE, 0, MAX_DISK_WEIGHT);
     double trafficWeight = hasTraffic ? (1 - diskWeight) * (1 - MIN_UNIFORM_WEIGHT) : 0;
     double uniformDensity = (1 - diskWeight - trafficWeight) / HashRange.ALL.getWidth();
-    Map<Integer, TopicMetadata> topicsById = metadata.streamTopics().collect(Collectors.toMap(TopicMetadata::topicId, topic -> topic));
+    Map<Integer, TopicMetadata> topicsById =
+        metadata.streamTopics().collect(Collectors.toMap(TopicMetadata::topicId, topic -> topic));
     for (GroupMetadata group : metadata.getGroups()) {
-      GroupLoad load = loadsByGroupId.getOrDefault(group.groupId(), new GroupLoad(1, 0, 0, 0, List.of()));
+      GroupLoad load =
+          loadsByGroupId.getOrDefault(group.groupId(), new GroupLoad(1, 0, 0, 0, List.of()));
       // A group's disk use is attributed to its keys by their bytes, or else to its hashes.
       double diskLoad = diskWeight == 0 ? 0 : diskWeight * load.diskUsedBytes() / diskBytes;
       double groupByteRate = hasTraffic ? sumRates(load, KeyLoad::byteCount) : 0;
-      long width = metadata.getShards().listColocatedShards().stream().filter(shard -> shard.groupId() == group.groupId()).mapToLong(shard -> shard.hashRange().getWidth()).sum();
-      densitiesByGroupId.put(group.groupId(), uniformDensity + (groupByteRate > 0 ? 0 : diskLoad / Math.max(1, width)));
+      long width =
+          metadata.getShards().listColocatedShards().stream()
+              .filter(shard -> shard.groupId() == group.groupId())
+              .mapToLong(shard -> shard.hashRange().getWidth())
+              .sum();
+      densitiesByGroupId.put(
+          group.groupId(),
+          uniformDensity + (groupByteRate > 0 ? 0 : diskLoad / Math.max(1, width)));
       for (KeyLoad key : groupByteRate > 0 ? load.keys() : List.<KeyLoad>of()) {
         double keyByteRate = load.computeRate(key.byteCount());
         double keyLoad =
-            trafficWeight / 2 * (load.computeRate(key.messageCount()) / messageRate + keyByteRate / byteRate)
+            trafficWeight
+                    / 2
+                    * (load.computeRate(key.messageCount()) / messageRate + keyByteRate / byteRate)
                 + diskLoad * keyByteRate / groupByteRate;
         TopicMetadata topic = topicsById.get(key.topicId());
         if (isColocated.test(key.topicId())) {
@@ -85,7 +106,9 @@ final class LoadModel {
 
   /** Returns the load of the co-located topics in hashes that group {@code groupId} owns. */
   double getLoad(int groupId, HashRange hashes) {
-    return getLoadBelow(hashes.end()) - getLoadBelow(hashes.start()) + densitiesByGroupId.getOrDefault(groupId, 0.0) * hashes.getWidth();
+    return getLoadBelow(hashes.end())
+        - getLoadBelow(hashes.start())
+        + densitiesByGroupId.getOrDefault(groupId, 0.0) * hashes.getWidth();
   }
 
   double getLoad(TopicPart part) {

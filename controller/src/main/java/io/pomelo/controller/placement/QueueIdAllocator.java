@@ -1,7 +1,5 @@
 package io.pomelo.controller.placement;
 
-import io.pomelo.protocol.metadata.HashRange;
-import io.pomelo.protocol.metadata.LayoutEditor;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Limits;
@@ -9,6 +7,8 @@ import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.LayoutEditor;
 import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -104,7 +104,15 @@ public final class QueueIdAllocator implements Encodable {
 
   /** Returns the ranges whose ids the moves hold in the groups that do not own their queues. */
   private static Stream<QueueRange> streamReservedRanges(ClusterMetadata metadata) {
-    return metadata.getShards().moves().stream().flatMap(move -> move.mappings().stream().map(mapping -> move.isPending() ? move.getTargetRange(mapping) : mapping.sourceRange()));
+    return metadata.getShards().moves().stream()
+        .flatMap(
+            move ->
+                move.mappings().stream()
+                    .map(
+                        mapping ->
+                            move.isPending()
+                                ? move.getTargetRange(mapping)
+                                : mapping.sourceRange()));
   }
 
   /** Starts the allocations of the change that makes the version after {@code metadata}. */
@@ -138,8 +146,9 @@ public final class QueueIdAllocator implements Encodable {
       }
       for (TopicMetadata topic : metadata.listTopics()) {
         topic.queueRanges().forEach(this::countOpenRange);
-        topic.sealedRanges().forEach(this::countRange); }
-streamReservedRanges(metadata).forEach(this::countOpenRange);
+        topic.sealedRanges().forEach(this::countRange);
+      }
+      streamReservedRanges(metadata).forEach(this::countOpenRange);
     }
 
     QueueRange allocateRange(HashShare share, int queueCount) {
@@ -165,7 +174,12 @@ streamReservedRanges(metadata).forEach(this::countOpenRange);
 
     /** As the other overload, for a change to {@code next} that has divided existing ranges. */
     void commitIds(ClusterMetadata next) {
-      rangeCount = (int) (next.streamTopics().mapToLong(topic -> topic.queueRanges().size() + topic.sealedRanges().size()).sum() + streamReservedRanges(next).count());
+      rangeCount =
+          (int)
+              (next.streamTopics()
+                      .mapToLong(topic -> topic.queueRanges().size() + topic.sealedRanges().size())
+                      .sum()
+                  + streamReservedRanges(next).count());
       commitIds();
       lastCommitted = null;
     }

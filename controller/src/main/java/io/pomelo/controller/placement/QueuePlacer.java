@@ -75,11 +75,17 @@ public final class QueuePlacer implements Encodable {
     return allocator.getBudgets();
   }
 
-  QueueIdAllocator getAllocator() { return allocator; }
+  QueueIdAllocator getAllocator() {
+    return allocator;
+  }
 
-  Set<Integer> getColocatedTopicIds() { return colocatedTopicIds; }
+  Set<Integer> getColocatedTopicIds() {
+    return colocatedTopicIds;
+  }
 
-  List<HashShare> getOwners() { return owners; }
+  List<HashShare> getOwners() {
+    return owners;
+  }
 
   /** Returns a copy, on which a change can be tried without taking effect. */
   public QueuePlacer createCopy() {
@@ -287,7 +293,10 @@ public final class QueuePlacer implements Encodable {
 
   /** Returns the count that a request means, or throws LIMIT_EXCEEDED. */
   static int resolveQueueCount(int requestedCount, int groupCount) {
-    int queueCount = requestedCount == CreateTopicRequest.DEFAULT_QUEUE_COUNT ? DEFAULT_QUEUES_PER_GROUP * groupCount : requestedCount;
+    int queueCount =
+        requestedCount == CreateTopicRequest.DEFAULT_QUEUE_COUNT
+            ? DEFAULT_QUEUES_PER_GROUP * groupCount
+            : requestedCount;
     checkQueueCount(queueCount, groupCount);
     return queueCount;
   }

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeSet;
+
 /** Chooses the hashes at which a topic's queues are split to reach a higher queue count. */
 final class QueueSplitter {
   private record Division(HashRange hashes, int partCount, int rank) {
@@ -24,14 +25,19 @@ final class QueueSplitter {
    * requiredStarts} even if that exceeds the count. The widest queues are split first, into equal
    * parts; among equally wide ones, the splits are spread over the hashes, and so over the groups.
    */
-  static NavigableSet<Long> chooseStarts(TopicMetadata topic, Set<Long> requiredStarts, int queueCount) {
+  static NavigableSet<Long> chooseStarts(
+      TopicMetadata topic, Set<Long> requiredStarts, int queueCount) {
     NavigableSet<Long> starts = new TreeSet<>(requiredStarts);
     topic.listQueues().forEach(queue -> starts.add(queue.hashRange().start()));
     PriorityQueue<Division> divisions =
-        new PriorityQueue<>(Comparator.comparingDouble(Division::getPartWidth).reversed().thenComparingInt(Division::rank));
+        new PriorityQueue<>(
+            Comparator.comparingDouble(Division::getPartWidth)
+                .reversed()
+                .thenComparingInt(Division::rank));
     for (long start : starts) {
       long end = Objects.requireNonNullElse(starts.higher(start), HashRange.ALL.end());
-      divisions.add(new Division(new HashRange(start, end), 1, Integer.reverse(divisions.size()) >>> 1));
+      divisions.add(
+          new Division(new HashRange(start, end), 1, Integer.reverse(divisions.size()) >>> 1));
     }
     for (int count = starts.size(); count < queueCount; count++) {
       Division widest = divisions.remove();

@@ -1,12 +1,12 @@
 package io.pomelo.controller.placement;
 
-import io.pomelo.bench.report.Shard;
 import io.pomelo.protocol.growth.GroupLoad;
 import io.pomelo.protocol.growth.RebalancePlan;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.Shard;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +21,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Plans the moves that empty the draining groups and balance the load of the others. It moves load
  * from the busiest group to the idlest until all are near the mean, in whole shards where they fit,
@@ -52,7 +53,9 @@ public final class RebalancePlanner {
     double load;
     int groupId;
 
-    /** The piece whose shard has these queues, and takes them along; null if it is a shard itself. */
+    /**
+     * The piece whose shard has these queues, and takes them along; null if it is a shard itself.
+     */
     @Nullable Piece host;
 
     /** The sum over the pieces that have this one as their host. */
@@ -95,7 +98,11 @@ public final class RebalancePlanner {
   private RebalancePlanner(ClusterMetadata metadata, IntPredicate isColocated, LoadModel model) {
     this.metadata = metadata;
     this.model = model;
-    activeGroupIds = metadata.getGroups().stream().filter(GroupMetadata::isActive).map(GroupMetadata::groupId).toList();
+    activeGroupIds =
+        metadata.getGroups().stream()
+            .filter(GroupMetadata::isActive)
+            .map(GroupMetadata::groupId)
+            .toList();
     metadata.getGroups().forEach(group -> loadsByGroupId.put(group.groupId(), 0.0));
     Map<Integer, Piece> hostsByShardId = new HashMap<>();
     for (Shard shard : metadata.getShards().listColocatedShards()) {
@@ -114,7 +121,8 @@ public final class RebalancePlanner {
   }
 
   /** Plans from the current owners. A group that is absent from {@code loads} counts as idle. */
-  public static RebalancePlanner createPlan(ClusterMetadata metadata, IntPredicate isColocated, Map<Integer, GroupLoad> loads) {
+  public static RebalancePlanner createPlan(
+      ClusterMetadata metadata, IntPredicate isColocated, Map<Integer, GroupLoad> loads) {
     LoadModel model = new LoadModel(metadata, isColocated, loads);
     RebalancePlanner cautious = new RebalancePlanner(metadata, isColocated, model);
     cautious.balanceGroups(false);
@@ -128,36 +136,78 @@ public final class RebalancePlanner {
 
   /** Returns the plan in the form that {@link ShardPlacer#applyPlan} takes. */
   public List<ShardAssignment> listAssignments() {
-    Set<Integer> changedShardIds = listOwnPieces().filter(piece -> piece.topicName.isEmpty() && piece.isMoved()).map(piece -> piece.shard.shardId()).collect(Collectors.toSet());
+    Set<Integer> changedShardIds =
+        listOwnPieces()
+            .filter(piece -> piece.topicName.isEmpty() && piece.isMoved())
+            .map(piece -> piece.shard.shardId())
+            .collect(Collectors.toSet());
     return listOwnPieces()
-        .filter(piece -> piece.topicName.isEmpty() ? changedShardIds.contains(piece.shard.shardId()) : piece.isMoved() || !piece.keepsShardId)
-        .map(piece -> new ShardAssignment(piece.shard.shardId(), piece.topicName, piece.hashes, piece.groupId, piece.keepsShardId))
+        .filter(
+            piece ->
+                piece.topicName.isEmpty()
+                    ? changedShardIds.contains(piece.shard.shardId())
+                    : piece.isMoved() || !piece.keepsShardId)
+        .map(
+            piece ->
+                new ShardAssignment(
+                    piece.shard.shardId(),
+                    piece.topicName,
+                    piece.hashes,
+                    piece.groupId,
+                    piece.keepsShardId))
         .toList();
   }
 
   /** Returns the plan in the form that an operator sees. */
   public RebalancePlan describePlan() {
     return new RebalancePlan(
-        listOwnPieces().filter(Piece::isMoved)
-            .map(piece -> new RebalancePlan.PlannedMove(piece.shard.shardId(), piece.topicName, piece.hashes, piece.shard.groupId(), piece.groupId, roundLoad(piece.load + piece.hostedLoad)))
+        listOwnPieces()
+            .filter(Piece::isMoved)
+            .map(
+                piece ->
+                    new RebalancePlan.PlannedMove(
+                        piece.shard.shardId(),
+                        piece.topicName,
+                        piece.hashes,
+                        piece.shard.groupId(),
+                        piece.groupId,
+                        roundLoad(piece.load + piece.hostedLoad)))
             .toList(),
         initialLoadsByGroupId.entrySet().stream()
-            .map(entry -> new RebalancePlan.GroupShare(entry.getKey(), roundLoad(entry.getValue()), roundLoad(getGroupLoad(entry.getKey()))))
+            .map(
+                entry ->
+                    new RebalancePlan.GroupShare(
+                        entry.getKey(),
+                        roundLoad(entry.getValue()),
+                        roundLoad(getGroupLoad(entry.getKey()))))
             .toList());
   }
 
   private Stream<Piece> listOwnPieces() {
-    return pieces.stream().filter(piece -> piece.host == null).sorted(Comparator.comparingLong(piece -> piece.hashes.start()));
+    return pieces.stream()
+        .filter(piece -> piece.host == null)
+        .sorted(Comparator.comparingLong(piece -> piece.hashes.start()));
   }
 
   private void addTopicPieces(TopicMetadata topic, Map<Integer, Piece> hostsByShardId) {
     Map<Integer, HashRange> hashesByShardId = new TreeMap<>();
-    topic.queueRanges().forEach(range -> hashesByShardId.merge(range.shardId(), range.hashRange(), HashRange::extendTo));
+    topic
+        .queueRanges()
+        .forEach(
+            range ->
+                hashesByShardId.merge(range.shardId(), range.hashRange(), HashRange::extendTo));
     hashesByShardId.forEach(
         (shardId, hashes) -> {
-          double load = activeGroupIds.size() * model.getLoad(new LoadModel.TopicPart(topic.topicId(), shardId));
+          double load =
+              activeGroupIds.size()
+                  * model.getLoad(new LoadModel.TopicPart(topic.topicId(), shardId));
           Piece host = hostsByShardId.get(shardId);
-          Piece piece = addPiece(host == null ? metadata.getShards().getShard(shardId) : host.shard, topic.name(), hashes, load);
+          Piece piece =
+              addPiece(
+                  host == null ? metadata.getShards().getShard(shardId) : host.shard,
+                  topic.name(),
+                  hashes,
+                  load);
           piece.host = host;
           piece.keepsShardId = host == null;
           if (host != null) {
@@ -187,13 +237,18 @@ public final class RebalancePlanner {
     int overloadsLeft = mayOverload ? activeGroupIds.size() : 0;
     for (int count = 0; count < MAX_TRANSFERS_PER_GROUP * activeGroupIds.size(); count++) {
       int receiverId = findIdlestGroup();
-      int donorId = activeGroupIds.stream().filter(id -> !exhaustedIds.contains(id)).max(Comparator.comparingDouble(this::getGroupLoad)).orElse(receiverId);
+      int donorId =
+          activeGroupIds.stream()
+              .filter(id -> !exhaustedIds.contains(id))
+              .max(Comparator.comparingDouble(this::getGroupLoad))
+              .orElse(receiverId);
       double excess = getGroupLoad(donorId) - 1;
       double need = 1 - getGroupLoad(receiverId);
       if (excess <= 0 || Math.max(excess, need) <= TOLERANCE) {
         return;
       }
-      double amount = Math.min(Math.max(Math.min(excess, need), PREFERRED_MIN_PART), (excess + need) / 2);
+      double amount =
+          Math.min(Math.max(Math.min(excess, need), PREFERRED_MIN_PART), (excess + need) / 2);
       Transfer transfer = findTransfer(donorId, amount, excess + need - MIN_PART);
       if (transfer == null && excess > TOLERANCE && overloadsLeft-- > 0) {
         transfer = findTransfer(donorId, getGroupLoad(donorId) / 2, getGroupLoad(donorId) / 2);
@@ -222,9 +277,14 @@ public final class RebalancePlanner {
     // A cut adds a shard and queues, and a piece that moves anyway adds no data to copy.
     return transfers.stream()
         .filter(transfer -> transfer.load() >= MIN_PART && transfer.load() <= maxLoad)
-        .min(Comparator.comparingLong(
-                (Transfer transfer) -> Math.round((Math.abs(transfer.load() - amount) + (transfer.isWhole() ? 0 : WHOLE_SHARD_TOLERANCE * amount)) / MIN_PART))
-            .thenComparing(transfer -> !transfer.piece().isMoved()))
+        .min(
+            Comparator.comparingLong(
+                    (Transfer transfer) ->
+                        Math.round(
+                            (Math.abs(transfer.load() - amount)
+                                    + (transfer.isWhole() ? 0 : WHOLE_SHARD_TOLERANCE * amount))
+                                / MIN_PART))
+                .thenComparing(transfer -> !transfer.piece().isMoved()))
         .orElse(null);
   }
 
@@ -256,7 +316,9 @@ public final class RebalancePlanner {
     return new Transfer(piece, piece.hashes, piece.load + piece.hostedLoad);
   }
 
-  /** Shifts a cut to the nearby hash at which most topics have a queue boundary, if there is one. */
+  /**
+   * Shifts a cut to the nearby hash at which most topics have a queue boundary, if there is one.
+   */
   private Transfer snapToQueues(Transfer cut) {
     Piece piece = cut.piece();
     boolean takesTop = cut.hashes().end() == piece.hashes.end();
@@ -264,7 +326,11 @@ public final class RebalancePlanner {
     Map<Long, Integer> topicCountsByHash = new TreeMap<>();
     for (TopicMetadata topic : colocatedTopics) {
       QueueRange range = topic.routeKey(cutHash << Integer.SIZE);
-      HashRange queue = range.hashRange().getPart(range.hashRange().getPartIndex(cutHash, range.queueCount()), range.queueCount());
+      HashRange queue =
+          range
+              .hashRange()
+              .getPart(
+                  range.hashRange().getPartIndex(cutHash, range.queueCount()), range.queueCount());
       topicCountsByHash.merge(queue.start(), 1, Integer::sum);
       topicCountsByHash.merge(queue.end(), 1, Integer::sum);
     }
@@ -272,8 +338,14 @@ public final class RebalancePlanner {
     int bestCount = topicCountsByHash.getOrDefault(cutHash, 0);
     for (Map.Entry<Long, Integer> entry : topicCountsByHash.entrySet()) {
       long hash = entry.getKey();
-      if (entry.getValue() > bestCount && hash > piece.hashes.start() && hash < piece.hashes.end()) {
-        Transfer shifted = createCut(piece, takesTop ? piece.hashes.end() - hash : hash - piece.hashes.start(), takesTop);
+      if (entry.getValue() > bestCount
+          && hash > piece.hashes.start()
+          && hash < piece.hashes.end()) {
+        Transfer shifted =
+            createCut(
+                piece,
+                takesTop ? piece.hashes.end() - hash : hash - piece.hashes.start(),
+                takesTop);
         if (Math.abs(shifted.load() - cut.load()) <= Math.min(CUT_TOLERANCE, cut.load() / 2)) {
           best = shifted;
           bestCount = entry.getValue();

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.metadata.HashRange;
+
 /**
  * One entry of a rebalance's plan: a part of a shard, and its future owner. A shard without an
  * entry stays where it is. The co-located entries of a shard cover its hashes, in ascending order.

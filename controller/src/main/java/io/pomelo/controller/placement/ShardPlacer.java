@@ -1,6 +1,6 @@
 package io.pomelo.controller.placement;
 
-import io.pomelo.bench.report.Shard;
+import io.pomelo.controller.placement.QueueIdAllocator.Allocation;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
@@ -8,6 +8,7 @@ import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.LayoutEditor;
 import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.Shard;
 import io.pomelo.protocol.metadata.ShardTable;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
@@ -20,7 +21,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import io.pomelo.controller.placement.QueueIdAllocator.Allocation;
 
 /**
  * Places topics, splits queues and plans the owners of shards, once the metadata has shards. Each
@@ -62,9 +62,19 @@ public final class ShardPlacer {
     for (TopicMetadata topic : metadata.listTopics()) {
       for (QueueRange range : topic.queueRanges()) {
         if (!ownerIds.contains(range.groupId())
-            && topicShardIds.putIfAbsent(List.of(topic.topicId(), range.groupId()), nextShardId) == null) {
+            && topicShardIds.putIfAbsent(List.of(topic.topicId(), range.groupId()), nextShardId)
+                == null) {
           int groupId = range.groupId();
-          shards.add(new Shard(nextShardId, nextShardId, topic.topicId(), HashRange.ALL, groupId, 1, groupId, List.of()));
+          shards.add(
+              new Shard(
+                  nextShardId,
+                  nextShardId,
+                  topic.topicId(),
+                  HashRange.ALL,
+                  groupId,
+                  1,
+                  groupId,
+                  List.of()));
           nextShardId++;
         }
       }
@@ -75,14 +85,19 @@ public final class ShardPlacer {
       editor.replaceRanges(
           topic.name(),
           topic.queueRanges().stream()
-              .map(range -> range.withShardId(topicShardIds.getOrDefault(List.of(topic.topicId(), range.groupId()), range.groupId())))
+              .map(
+                  range ->
+                      range.withShardId(
+                          topicShardIds.getOrDefault(
+                              List.of(topic.topicId(), range.groupId()), range.groupId())))
               .toList());
     }
     return editor.build();
   }
 
   /** A small topic's queues join a co-located shard of each of their groups. */
-  public ClusterMetadata createTopic(ClusterMetadata metadata, int topicId, CreateTopicRequest request) {
+  public ClusterMetadata createTopic(
+      ClusterMetadata metadata, int topicId, CreateTopicRequest request) {
     Colocation colocation = new Colocation(metadata.getShards());
     int groupCount = listPlannedOwners(metadata).size();
     int queueCount = QueuePlacer.resolveQueueCount(request.queueCount(), groupCount);
@@ -92,7 +107,12 @@ public final class ShardPlacer {
       List<HashShare> segments = colocation.listSegments();
       boolean isEven =
           IntStream.range(0, segments.size())
-              .allMatch(index -> segments.get(index).hashRange().equals(HashRange.ALL.getPart(index, segments.size())));
+              .allMatch(
+                  index ->
+                      segments
+                          .get(index)
+                          .hashRange()
+                          .equals(HashRange.ALL.getPart(index, segments.size())));
       int[] counts =
           isEven && queueCount >= segments.size()
               ? QueuePlacer.divideEvenly(queueCount, segments.size(), topicId)
@@ -100,7 +120,8 @@ public final class ShardPlacer {
       for (int index = 0; index < counts.length; index++) {
         HashShare segment = segments.get(index);
         ranges.add(
-            allocation.allocateRange(segment, counts[index])
+            allocation
+                .allocateRange(segment, counts[index])
                 .withShardId(colocation.getShard(segment.hashRange().start()).shardId()));
       }
     } else {
@@ -109,13 +130,16 @@ public final class ShardPlacer {
       for (int index = 0; index < counts.length; index++) {
         if (counts[index] > 0) {
           Shard host = hosts.get(index);
-          HashShare share = new HashShare(host.groupId(), HashRange.ALL.getPart(ranges.size(), queueCount));
+          HashShare share =
+              new HashShare(host.groupId(), HashRange.ALL.getPart(ranges.size(), queueCount));
           ranges.add(allocation.allocateRange(share, 1).withShardId(host.shardId()));
         }
       }
     }
     ClusterMetadata next =
-        new LayoutEditor(metadata).createTopic(topicId, request.name(), request.config(), ranges, allocation).build();
+        new LayoutEditor(metadata)
+            .createTopic(topicId, request.name(), request.config(), ranges, allocation)
+            .build();
     allocation.commitIds();
     if (queueCount >= groupCount) {
       colocatedTopicIds.add(topicId);
@@ -124,14 +148,19 @@ public final class ShardPlacer {
   }
 
   /** Every key stays in its group; a topic that becomes co-located is aligned afterward. */
-  public ClusterMetadata splitQueues(ClusterMetadata metadata, TopicMetadata topic, int queueCount) {
+  public ClusterMetadata splitQueues(
+      ClusterMetadata metadata, TopicMetadata topic, int queueCount) {
     int groupCount = listPlannedOwners(metadata).size();
     boolean isColocated = QueuePlacer.resolveQueueCount(queueCount, groupCount) >= groupCount;
     NavigableSet<Long> starts =
         QueueSplitter.chooseStarts(
-            topic, isColocated ? new Colocation(metadata.getShards()).getSegmentStarts() : Set.of(), queueCount);
+            topic,
+            isColocated ? new Colocation(metadata.getShards()).getSegmentStarts() : Set.of(),
+            queueCount);
     Allocation allocation = allocator.beginAllocation(metadata);
-    ClusterMetadata next = commitChange(new LayoutEditor(metadata).splitQueues(topic.name(), starts, allocation), allocation);
+    ClusterMetadata next =
+        commitChange(
+            new LayoutEditor(metadata).splitQueues(topic.name(), starts, allocation), allocation);
     if (isColocated) {
       colocatedTopicIds.add(topic.topicId());
     }
@@ -147,12 +176,17 @@ public final class ShardPlacer {
       editor.planOwner(shard.shardId(), shard.groupId());
     }
     for (ShardAssignment part : plan) {
-      if (!part.topicName().isEmpty() && !part.keepsShardId() && metadata.findTopic(part.topicName()) != null) {
-        editor.planOwner(editor.detachQueues(part.topicName(), part.shardId(), part.hashRange()), part.groupId());
+      if (!part.topicName().isEmpty()
+          && !part.keepsShardId()
+          && metadata.findTopic(part.topicName()) != null) {
+        editor.planOwner(
+            editor.detachQueues(part.topicName(), part.shardId(), part.hashRange()),
+            part.groupId());
       }
     }
     // Each new part must be at one end of what remains, so both ends approach the part that stays.
-    List<ShardAssignment> newParts = plan.stream().filter(part -> part.topicName().isEmpty() && !part.keepsShardId()).toList();
+    List<ShardAssignment> newParts =
+        plan.stream().filter(part -> part.topicName().isEmpty() && !part.keepsShardId()).toList();
     for (List<ShardAssignment> parts : List.of(newParts, newParts.reversed())) {
       for (ShardAssignment part : parts) {
         HashRange rest = editor.getShards().getShard(part.shardId()).hashRange();
@@ -178,18 +212,24 @@ public final class ShardPlacer {
 
   /** Returns whether some co-located topic still has a shard of its own. */
   public boolean hasDetachedQueues(ClusterMetadata metadata) {
-    return metadata.getShards().shards().stream().anyMatch(shard -> colocatedTopicIds.contains(shard.topicId()));
+    return metadata.getShards().shards().stream()
+        .anyMatch(shard -> colocatedTopicIds.contains(shard.topicId()));
   }
 
   public ClusterMetadata beginMove(ClusterMetadata metadata, Shard shard) {
     Allocation allocation = allocator.beginAllocation(metadata);
-    return commitChange(new LayoutEditor(metadata).beginMove(shard.shardId(), shard.plannedGroupId(), allocation), allocation);
+    return commitChange(
+        new LayoutEditor(metadata).beginMove(shard.shardId(), shard.plannedGroupId(), allocation),
+        allocation);
   }
 
   /** Makes all topics with a queue for each active group co-located. */
   public void colocateTopics(ClusterMetadata metadata) {
     long groupCount = metadata.getGroups().stream().filter(GroupMetadata::isActive).count();
-    metadata.streamTopics().filter(topic -> topic.getQueueCount() >= groupCount).forEach(topic -> colocatedTopicIds.add(topic.topicId()));
+    metadata
+        .streamTopics()
+        .filter(topic -> topic.getQueueCount() >= groupCount)
+        .forEach(topic -> colocatedTopicIds.add(topic.topicId()));
   }
 
   /**
@@ -197,12 +237,17 @@ public final class ShardPlacer {
    * have one of those groups as its target, or as the source before a handover.
    */
   public ClusterMetadata replaceLostShards(ClusterMetadata metadata, List<Integer> lostGroupIds) {
-    List<Integer> activeIds = metadata.getGroups().stream().filter(GroupMetadata::isActive).map(GroupMetadata::groupId).toList();
+    List<Integer> activeIds =
+        metadata.getGroups().stream()
+            .filter(GroupMetadata::isActive)
+            .map(GroupMetadata::groupId)
+            .toList();
     LayoutEditor editor = new LayoutEditor(metadata);
     Allocation allocation = allocator.beginAllocation(metadata);
     for (Shard shard : metadata.getShards().shards()) {
       if (lostGroupIds.contains(shard.groupId())) {
-        editor.recreateShard(shard.shardId(), activeIds.get(shard.shardId() % activeIds.size()), allocation);
+        editor.recreateShard(
+            shard.shardId(), activeIds.get(shard.shardId() % activeIds.size()), allocation);
       }
     }
     return commitChange(editor, allocation);
@@ -214,7 +259,10 @@ public final class ShardPlacer {
   }
 
   private List<String> listColocatedNames(ClusterMetadata metadata) {
-    return metadata.listTopics().stream().filter(topic -> isColocated(topic.topicId())).map(TopicMetadata::name).toList();
+    return metadata.listTopics().stream()
+        .filter(topic -> isColocated(topic.topicId()))
+        .map(TopicMetadata::name)
+        .toList();
   }
 
   private static ClusterMetadata commitChange(LayoutEditor editor, Allocation allocation) {
@@ -226,7 +274,10 @@ public final class ShardPlacer {
 
   /** Returns the groups that own co-located shards once all moves are complete. */
   private static Set<Integer> listPlannedOwners(ClusterMetadata metadata) {
-    return metadata.getShards().shards().stream().filter(Shard::isColocated).map(Shard::plannedGroupId).collect(Collectors.toSet());
+    return metadata.getShards().shards().stream()
+        .filter(Shard::isColocated)
+        .map(Shard::plannedGroupId)
+        .collect(Collectors.toSet());
   }
 
   /** Returns a shard for each planned owner, preferably one that the group has already. */
@@ -235,8 +286,10 @@ public final class ShardPlacer {
     for (Shard shard : metadata.getShards().shards()) {
       if (shard.isColocated()) {
         hostsByGroupId.merge(
-            shard.plannedGroupId(), shard,
-            (first, other) -> !colocation.isSettled(first) && colocation.isSettled(other) ? other : first);
+            shard.plannedGroupId(),
+            shard,
+            (first, other) ->
+                !colocation.isSettled(first) && colocation.isSettled(other) ? other : first);
       }
     }
     return List.copyOf(hostsByGroupId.values());

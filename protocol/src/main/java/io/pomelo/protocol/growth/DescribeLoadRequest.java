@@ -3,10 +3,12 @@ package io.pomelo.protocol.growth;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+
 /**
  * DESCRIBE_LOAD, which a group's leader answers with a {@link GroupLoad}.
  *
- * @param topicId {@link #ALL_TOPICS}, or the only topic, for which the response names the hottest keys
+ * @param topicId {@link #ALL_TOPICS}, or the only topic, for which the response names the hottest
+ *     keys
  * @param maxSampleCount the number of newest samples to use at most
  */
 public record DescribeLoadRequest(int topicId, int maxSampleCount) implements Encodable {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import java.util.List;
+
 /**
  * A group's recent traffic, estimated from a random sample of the messages that became visible.
  *

@@ -1,10 +1,10 @@
 package io.pomelo.protocol.growth;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -18,7 +18,9 @@ public record GrowthStatus(
     List<Integer> movingGroupIds,
     List<Integer> drainingGroupIds,
     long sealedQueueCount,
-    List<GrowthWait> waits, List<MoveProgress> moves) implements Encodable {
+    List<GrowthWait> waits,
+    List<MoveProgress> moves)
+    implements Encodable {
   public GrowthStatus {
     waits = waits.stream().sorted(Comparator.comparing(wait -> !wait.hasOriginalCause())).toList();
   }
@@ -32,15 +34,23 @@ public record GrowthStatus(
     if (source.isReadable()) {
       waits.addAll(Wire.readList(source, GrowthWait::decode));
     }
-    return new GrowthStatus(metadataVersion, movingGroupIds, drainingGroupIds, sealedQueueCount, waits, source.isReadable() ? Wire.readList(source, MoveProgress::decode) : List.of());
+    return new GrowthStatus(
+        metadataVersion,
+        movingGroupIds,
+        drainingGroupIds,
+        sealedQueueCount,
+        waits,
+        source.isReadable() ? Wire.readList(source, MoveProgress::decode) : List.of());
   }
 
   @Override
   public void encode(ByteBuf target) {
     Wire.writeList(target.writeLong(metadataVersion), movingGroupIds, Wire::writeVarInt);
     Wire.writeList(target, drainingGroupIds, Wire::writeVarInt);
-    Wire.writeList(target.writeLong(sealedQueueCount), waits.stream().filter(GrowthWait::hasOriginalCause).toList());
-Wire.writeList(target, waits.stream().filter(wait -> !wait.hasOriginalCause()).toList());
-Wire.writeList(target, moves);
+    Wire.writeList(
+        target.writeLong(sealedQueueCount),
+        waits.stream().filter(GrowthWait::hasOriginalCause).toList());
+    Wire.writeList(target, waits.stream().filter(wait -> !wait.hasOriginalCause()).toList());
+    Wire.writeList(target, moves);
   }
 }

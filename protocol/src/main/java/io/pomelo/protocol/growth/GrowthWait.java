@@ -23,10 +23,10 @@ public record GrowthWait(int groupId, Cause cause, String topic, String descript
     UNACKNOWLEDGED_MESSAGES,
     PENDING_TIMERS,
     RETENTION,
-FORMAT_VERSION,
-SEALED_QUEUES,
-MOVE,
-HISTORY;
+    FORMAT_VERSION,
+    SEALED_QUEUES,
+    MOVE,
+    HISTORY;
 
     @Override
     public String toString() {

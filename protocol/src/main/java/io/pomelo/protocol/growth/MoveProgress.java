@@ -4,11 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import java.util.List;
+
 /**
  * A move that is planned or running.
  *
  * @param topic empty for a co-located shard
- * @param remainingMs the time that copying the rest takes at the rate so far, or {@link #UNKNOWN_TIME}
+ * @param remainingMs the time that copying the rest takes at the rate so far, or {@link
+ *     #UNKNOWN_TIME}
  */
 public record MoveProgress(
     int shardId,
@@ -50,6 +52,10 @@ public record MoveProgress(
     Wire.writeString(target, topic);
     Wire.writeVarInt(target, sourceGroupId);
     Wire.writeVarInt(target, targetGroupId);
-    target.writeByte(STATES.indexOf(state)).writeLong(copiedBytes).writeLong(remainingBytes).writeLong(remainingMs);
+    target
+        .writeByte(STATES.indexOf(state))
+        .writeLong(copiedBytes)
+        .writeLong(remainingBytes)
+        .writeLong(remainingMs);
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A broker group.
  *
  * @param hashRange the routing hashes of its first co-located shard, or null for none. Before the
- * metadata has shards, those that it owns once all moves are complete
+ *     metadata has shards, those that it owns once all moves are complete
  * @param initialDirectoryIds the first voters of a group that was added to a running cluster, by
  *     node id; empty for a group of the bootstrap plan
  */

@@ -1,7 +1,5 @@
 package io.pomelo.protocol.metadata;
 
-import java.util.Set;
-import java.util.function.ToIntFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -109,7 +109,7 @@ public final class LayoutEditor {
       String name, NavigableSet<Long> routingHashes, QueueIdSource ids) {
     TopicMetadata topic = getTopic(name);
     Numbering numbering = new Numbering(topic);
-List<QueueRange> ranges = new ArrayList<>();
+    List<QueueRange> ranges = new ArrayList<>();
     for (QueueRange range : topic.queueRanges()) {
       int nextPart = 0;
       HashRange hashes = range.hashRange();
@@ -124,14 +124,18 @@ List<QueueRange> ranges = new ArrayList<>();
         if (!starts.isEmpty()) {
           nextPart++;
           ranges.add(range.createPart(part, 1, new HashRange(parent.start(), starts.get(0))));
-          
+
           ranges.addAll(
               QueueRange.coverBoundaries(
-                  numbering.openRange(range.groupId(), range.shardId(), starts.size(), new HashRange(starts.get(0), parent.end()), ids),
+                  numbering.openRange(
+                      range.groupId(),
+                      range.shardId(),
+                      starts.size(),
+                      new HashRange(starts.get(0), parent.end()),
+                      ids),
                   Stream.concat(starts.stream(), Stream.of(parent.end()))
                       .mapToLong(Long::longValue)
                       .toArray()));
-          
         }
         hash = routingHashes.ceiling(parent.end());
       }
@@ -147,8 +151,11 @@ List<QueueRange> ranges = new ArrayList<>();
   public int splitShard(int shardId, HashRange part) {
     Shard shard = shards.getShard(shardId);
     int partId = shards.nextShardId();
-    shards = shards.withShard(shard.createPart(partId, Shard.COLOCATED, part))
-        .withShard(shard.createPart(shardId, Shard.COLOCATED, shard.hashRange().removeEnd(part)));
+    shards =
+        shards
+            .withShard(shard.createPart(partId, Shard.COLOCATED, part))
+            .withShard(
+                shard.createPart(shardId, Shard.COLOCATED, shard.hashRange().removeEnd(part)));
     return partId;
   }
 
@@ -156,7 +163,8 @@ List<QueueRange> ranges = new ArrayList<>();
    * Gives the hashes of a co-located shard from {@code routingHash} on to a new shard, in the
    * topics {@code colocatedNames}, and returns its id. Queues that span the boundary are split.
    */
-  public int splitShard(int shardId, long routingHash, List<String> colocatedNames, QueueIdSource ids) {
+  public int splitShard(
+      int shardId, long routingHash, List<String> colocatedNames, QueueIdSource ids) {
     HashRange upperRange = new HashRange(routingHash, shards.getShard(shardId).hashRange().end());
     int upperId = splitShard(shardId, upperRange);
     for (String name : colocatedNames) {
@@ -175,8 +183,9 @@ List<QueueRange> ranges = new ArrayList<>();
   }
 
   /**
-   * Puts each range of a topic into the shard that {@code shardSelector} returns, which has the same
-   * owner. That shard inherits the former owners, and a shard of the topic that becomes empty ends.
+   * Puts each range of a topic into the shard that {@code shardSelector} returns, which has the
+   * same owner. That shard inherits the former owners, and a shard of the topic that becomes empty
+   * ends.
    */
   public LayoutEditor assignRanges(String name, ToIntFunction<QueueRange> shardSelector) {
     TopicMetadata topic = getTopic(name);
@@ -193,7 +202,9 @@ List<QueueRange> ranges = new ArrayList<>();
           shards = shards.withShard(shard.withFormerGroups(formerGroupIds));
         }
         if (getRootShardId(assigned) != getRootShardId(range)) {
-          assigned = assigned.openAt(range.openedVersion(), range.firstIndex(), numbering.takeOrdinals(assigned));
+          assigned =
+              assigned.openAt(
+                  range.openedVersion(), range.firstIndex(), numbering.takeOrdinals(assigned));
         }
       }
       ranges.add(assigned);
@@ -209,12 +220,20 @@ List<QueueRange> ranges = new ArrayList<>();
 
   /** Gives a shard whose owner is lost to {@code groupId}, with new queues for the same hashes. */
   public LayoutEditor recreateShard(int shardId, int groupId, QueueIdSource ids) {
-    shards = shards.withShard(shards.getShard(shardId).withOwner(groupId).withPlannedGroup(groupId));
+    shards =
+        shards.withShard(shards.getShard(shardId).withOwner(groupId).withPlannedGroup(groupId));
     for (TopicMetadata topic : listTopics()) {
       Numbering numbering = new Numbering(topic);
-      replaceRanges(topic.name(), topic.queueRanges().stream()
-          .map(range -> range.shardId() == shardId ? numbering.openRange(groupId, shardId, range.queueCount(), range.hashRange(), ids) : range)
-          .toList());
+      replaceRanges(
+          topic.name(),
+          topic.queueRanges().stream()
+              .map(
+                  range ->
+                      range.shardId() == shardId
+                          ? numbering.openRange(
+                              groupId, shardId, range.queueCount(), range.hashRange(), ids)
+                          : range)
+              .toList());
     }
     return this;
   }
@@ -227,16 +246,21 @@ List<QueueRange> ranges = new ArrayList<>();
     Numbering(TopicMetadata topic) {
       nextIndex = topic.getEndIndex();
       for (QueueRange range : topic.listAllRanges()) {
-        nextOrdinalsByRoot.merge(getRootShardId(range), range.firstOrdinal() + range.queueCount(), Math::max);
+        nextOrdinalsByRoot.merge(
+            getRootShardId(range), range.firstOrdinal() + range.queueCount(), Math::max);
       }
     }
 
     int takeOrdinals(QueueRange range) {
-      return nextOrdinalsByRoot.merge(getRootShardId(range), range.queueCount(), Integer::sum) - range.queueCount();
+      return nextOrdinalsByRoot.merge(getRootShardId(range), range.queueCount(), Integer::sum)
+          - range.queueCount();
     }
 
-    QueueRange openRange(int groupId, int shardId, int queueCount, HashRange hashes, QueueIdSource ids) {
-      QueueRange range = new QueueRange(groupId, ids.allocateIds(groupId, queueCount), queueCount, hashes).withShardId(shardId);
+    QueueRange openRange(
+        int groupId, int shardId, int queueCount, HashRange hashes, QueueIdSource ids) {
+      QueueRange range =
+          new QueueRange(groupId, ids.allocateIds(groupId, queueCount), queueCount, hashes)
+              .withShardId(shardId);
       nextIndex += queueCount;
       return range.openAt(version, nextIndex - queueCount, takeOrdinals(range));
     }
@@ -336,8 +360,13 @@ List<QueueRange> ranges = new ArrayList<>();
   }
 
   private void assignRanges(String name, int shardId, HashRange hashes, int newShardId) {
-assignRanges(name, range -> range.shardId() == shardId && hashes.contains(range.hashRange().start()) ? newShardId : range.shardId());
-}
+    assignRanges(
+        name,
+        range ->
+            range.shardId() == shardId && hashes.contains(range.hashRange().start())
+                ? newShardId
+                : range.shardId());
+  }
 
   private static ShardMove addMappings(
       ShardMove move, List<TopicMetadata> topics, QueueIdSource ids) {

@@ -6,7 +6,8 @@ import io.pomelo.protocol.Wire;
 import java.util.UUID;
 
 /**
- * RAISE_QUEUE_COUNT. Splits queues of the topic {@code name}, within their groups. The current count changes nothing, and a lower one is refused.
+ * RAISE_QUEUE_COUNT. Splits queues of the topic {@code name}, within their groups. The current
+ * count changes nothing, and a lower one is refused.
  */
 public record RaiseQueueCountRequest(UUID operationId, String name, int queueCount)
     implements MetadataChangeRequest {

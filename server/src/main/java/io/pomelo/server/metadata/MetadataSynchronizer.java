@@ -16,8 +16,9 @@ import java.util.function.Supplier;
  * proposes it to the group's log. It follows redirects, and otherwise tries the controller nodes in
  * rotation. A follower does so only until the controller has confirmed its restored metadata.
  *
- * <p>The controller may fail when only some groups have a version that seals queues, and sends then
- * wait for the others. Without the controller, the groups therefore copy versions from each other.
+ * <p>The controller may fail when only some groups have a version that splits or moves queues, and
+ * requests then wait for the others. Without the controller, the groups therefore copy versions
+ * from each other.
  */
 public final class MetadataSynchronizer {
   static final int WATCH_TIMEOUT_MS = 1_000;
@@ -68,6 +69,7 @@ public final class MetadataSynchronizer {
   private final Consumer<MetadataUpdate> updateListener;
 
   private int controllerIndex;
+  private boolean isReportOutdated;
   private long failureCount;
   private long requestSequence;
   private boolean requestInFlight;
@@ -95,6 +97,11 @@ public final class MetadataSynchronizer {
     this.nextGossipNanos = getTimeAfter(GOSSIP_DELAY_MS);
   }
 
+  /** Replaces the open watch, whose request carries the group's report, at the next poll. */
+  public void renewReport() {
+    isReportOutdated = true;
+  }
+
   /** Sends the next watch if one is due. */
   public void poll() {
     long nowNanos = clock.getMonotonicNanos();
@@ -109,14 +116,18 @@ public final class MetadataSynchronizer {
       nextGossipNanos = getTimeAfter(GOSSIP_INTERVAL_MS);
       sender.queryOtherGroup(metadata.getVersion(), new WatchCallback(GOSSIP_SEQUENCE));
     }
-    if (nowNanos - deadlineNanos < 0) {
+    boolean isDue = nowNanos - deadlineNanos >= 0;
+    if (!isDue && !(isReportOutdated && requestInFlight)) {
       return;
     }
-    if (requestInFlight) {
+    if (isDue && requestInFlight) {
       controllerIndex++;
     }
+    isReportOutdated = false;
     requestInFlight = true;
-    deadlineNanos = getTimeAfter(RESPONSE_TIMEOUT_MS);
+    if (isDue) {
+      deadlineNanos = getTimeAfter(RESPONSE_TIMEOUT_MS);
+    }
     List<Integer> nodeIds = controllerNodeIds.get();
     sender.sendWatchRequest(
         nodeIds.get(Math.floorMod(controllerIndex, nodeIds.size())),

@@ -28,6 +28,7 @@ import io.pomelo.protocol.consumer.UpdateKeyLeasesRequest;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.CompleteHandoversRequest;
 import io.pomelo.protocol.growth.DescribeHandoverRequest;
+import io.pomelo.protocol.growth.DescribeLoadRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
@@ -145,7 +146,7 @@ public final class RequestAuthorizer {
           () -> principal.checkPermission(ADMIN);
       case CHANGE_CREDENTIAL ->
           checkBody(ChangeCredentialRequest::decode, this::checkCredentialChange);
-      case GET_NODE_HEALTH, DESCRIBE_GROWTH, LIST_TRANSACTIONS, COUNT_TIMERS ->
+      case GET_NODE_HEALTH, DESCRIBE_GROWTH, PLAN_REBALANCE, LIST_TRANSACTIONS, COUNT_TIMERS ->
           () -> principal.checkPermission(MONITOR);
       case GET_NODE_STATUS -> checkBody(NodeStatusRequest::decode, this::checkNodeStatus);
 
@@ -185,6 +186,8 @@ public final class RequestAuthorizer {
       case OPEN_STREAM -> checkBody(OpenStreamRequest::decode, this::checkStreamOpening);
       case FETCH -> checkBody(FetchRequest::decode, this::checkFetch);
       case DESCRIBE_QUEUES -> checkBody(DescribeQueuesRequest::decode, this::checkQueueDescription);
+      case DESCRIBE_LOAD ->
+          checkBody(DescribeLoadRequest::decode, load -> checkTopicSearch(load.topicId()));
       case FIND_START_OFFSETS -> checkBody(FindStartOffsetsRequest::decode, this::checkStartSearch);
       case DESCRIBE_HANDOVER -> checkBody(DescribeHandoverRequest::decode, this::checkHandover);
 

@@ -131,6 +131,15 @@ public final class DiskUsage {
     samples.add(MetricSample.ofCount(Metric.DISK_CAPACITY_BYTES, meter.getCapacityBytes()));
   }
 
+  public long getRetainedBytes() {
+    return meter.getRetainedBytes();
+  }
+
+  /** Returns, on the leader, the capacity of the group's smallest disk. */
+  public long getGroupCapacityBytes() {
+    return groupCapacity.getCapacityBytes();
+  }
+
   /** Returns, on the leader, how much should be freed by early expiry; it may be negative. */
   public long getExcessBytes() {
     return DiskPolicy.computeExcessBytes(
