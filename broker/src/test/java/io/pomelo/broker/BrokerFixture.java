@@ -76,15 +76,27 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
   }
 
   public BrokerFixture(BrokerOptions options, int bootstrapGroupId, int formatVersion) {
-    log.setFormatVersion(formatVersion);
-    ClusterMetadata metadata =
+    this(
+        options,
+        GROUP_ID,
         ClusterMetadata.createInitial(
             new UUID(1, 1),
             List.of(new NodeMetadata(0, bootstrapGroupId, "127.0.0.1:7400", "127.0.0.1:7401")),
-            List.of(0));
+            List.of(0)),
+        formatVersion);
+  }
+
+  /** Creates one group of a larger cluster. */
+  public BrokerFixture(BrokerOptions options, int groupId, ClusterMetadata metadata) {
+    this(options, groupId, metadata, FormatVersion.CURRENT);
+  }
+
+  private BrokerFixture(
+      BrokerOptions options, int groupId, ClusterMetadata metadata, int formatVersion) {
+    log.setFormatVersion(formatVersion);
     environment =
         new BrokerEnvironment(
-            GROUP_ID,
+            groupId,
             metadata,
             options,
             clock,

@@ -33,7 +33,8 @@ final class PurgeProposer {
     this.context = context;
     this.queues = queues;
     census = store.startCensus();
-    sweep = store.startSweep();
+    // The history of a timer that has fired here answers its cancellation after a move.
+    sweep = store.startSweep(ownership::mayHaveMoved);
     sweep.schedulePass(context.clock().getMonotonicMs());
     countedVersion = queues.getMetadata().getVersion();
   }

@@ -95,7 +95,10 @@ public final class TimerMoves {
   }
 
   /** Like {@link TimerService#holdTimer}, for a half message that was imported. */
-  public void importHeldTimer(long position, GlobalRecordId originalId, boolean isCancelled) {
+  public void importHeldTimer(
+      ByteBuf header, long position, GlobalRecordId originalId, boolean isCancelled) {
+    voidTimers.exemptTimer(
+        MessageRecord.getQueueId(header, 0), position, MessageRecord.getDeliverAtMs(header, 0));
     heldTimers.addTimer(position);
     if (isCancelled) {
       heldTimers.cancelTimer(position);

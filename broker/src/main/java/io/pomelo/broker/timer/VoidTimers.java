@@ -8,6 +8,8 @@ import io.pomelo.storage.schedule.ScheduleStore;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -22,24 +24,35 @@ public final class VoidTimers implements Encodable {
   private static final int MAX_RETAINED_RULES = 64;
 
   private static final int RULE_BYTES = 96;
+  private static final int HELD_POSITION_BYTES = 64;
 
   /**
    * Voids the timers of the sorted {@code queueIds} below {@code endPosition} that are due by
-   * {@code horizonMs}.
+   * {@code horizonMs}, except the half messages at {@code heldPositions}.
    */
   @SuppressWarnings("ArrayRecordComponent") // A rule is never compared.
-  private record Rule(int[] queueIds, long endPosition, long horizonMs) implements Encodable {
+  private record Rule(int[] queueIds, long endPosition, long horizonMs, Set<Long> heldPositions)
+      implements Encodable {
     static Rule decode(ByteBuf source) {
       return new Rule(
           Wire.readList(source, Wire::readVarInt).stream().mapToInt(Integer::intValue).toArray(),
           source.readLong(),
-          source.readLong());
+          source.readLong(),
+          new TreeSet<>(Wire.readList(source, ByteBuf::readLong)));
+    }
+
+    boolean matchesTimer(int queueId, long position, long dueMs) {
+      return dueMs <= horizonMs
+          && position < endPosition
+          && Arrays.binarySearch(queueIds, queueId) >= 0
+          && !heldPositions.contains(position);
     }
 
     @Override
     public void encode(ByteBuf target) {
       Wire.writeList(target, Arrays.stream(queueIds).boxed().toList(), Wire::writeVarInt);
-      target.writeLong(endPosition).writeLong(horizonMs);
+      Wire.writeList(
+          target.writeLong(endPosition).writeLong(horizonMs), heldPositions, ByteBuf::writeLong);
     }
   }
 
@@ -71,7 +84,11 @@ public final class VoidTimers implements Encodable {
 
   long getMemoryBytes() {
     return rulesByMoveId.values().stream()
-        .mapToLong(rule -> RULE_BYTES + (long) Integer.BYTES * rule.queueIds().length)
+        .mapToLong(
+            rule ->
+                RULE_BYTES
+                    + (long) Integer.BYTES * rule.queueIds().length
+                    + (long) HELD_POSITION_BYTES * rule.heldPositions().size())
         .sum();
   }
 
@@ -86,15 +103,20 @@ public final class VoidTimers implements Encodable {
                     && !store.hasPendingBucketBy(rule.horizonMs()));
     int[] queueIds =
         shard.queues().stream().mapToInt(MovingShard.Queue::targetQueueId).sorted().toArray();
-    putRule(shard.moveId(), new Rule(queueIds, endPosition, horizonMs));
+    putRule(shard.moveId(), new Rule(queueIds, endPosition, horizonMs, new TreeSet<>()));
+  }
+
+  /** Exempts, during apply, an imported half message, whose record was copied before the freeze. */
+  void exemptTimer(int queueId, long position, long dueMs) {
+    rulesByMoveId.values().stream()
+        .filter(rule -> rule.matchesTimer(queueId, position, dueMs))
+        .forEach(rule -> rule.heldPositions().add(position));
   }
 
   boolean isVoid(int queueId, long position, long dueMs) {
     if (dueMs <= maxHorizonMs) {
       for (Rule rule : rulesByMoveId.values()) {
-        if (dueMs <= rule.horizonMs()
-            && position < rule.endPosition()
-            && Arrays.binarySearch(rule.queueIds(), queueId) >= 0) {
+        if (rule.matchesTimer(queueId, position, dueMs)) {
           return true;
         }
       }

@@ -265,7 +265,8 @@ public final class TransactionMoves implements MoveParticipant {
         messages.setNextInTransaction(previous, message);
       }
       if (messages.isDelayed(message)) {
-        timers.importHeldTimer(record.position(), record.originalId(), half.isCancelledTimer());
+        timers.importHeldTimer(
+            record.header(), record.position(), record.originalId(), half.isCancelledTimer());
       }
       previous = message;
     }

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -149,9 +150,14 @@ public final class ScheduleStore {
     return new TimerCensus(table, scans);
   }
 
-  /** Starts a sweep, which the caller advances. */
-  public OrphanSweep startSweep() {
-    return new OrphanSweep(queues, table, context.isQueuePresent());
+  /** Starts a sweep, which the caller advances. It keeps the timers at the selected positions. */
+  public OrphanSweep startSweep(LongPredicate isKept) {
+    return new OrphanSweep(
+        queues,
+        table,
+        (queueId, position, checksum, keyHash) ->
+            isKept.test(position)
+                || context.isQueuePresent().test(queueId, position, checksum, keyHash));
   }
 
   /** Starts a search that changes no state. {@code listener} may run before this call returns. */

@@ -76,7 +76,7 @@ final class PurgeCrashTest {
               new PrefetchRecorder(environment.executors.replica)
                   .createBodyStore(environment.getContext()));
       census = store.startCensus();
-      sweep = store.startSweep();
+      sweep = store.startSweep(_ -> false);
       scan = null;
       appliedCount = commandCount;
     }
