@@ -13,6 +13,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.ManualClock;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.memory.ReportBudgetRequest;
@@ -59,6 +60,7 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
   private Broker broker;
   private Checkpoint checkpoint = Checkpoint.EMPTY;
   private long checkpointPosition = log.getAppliedPosition();
+  private NodeRequestSender sender = (_, _, _, _) -> {};
   private int nextTopicId;
   private int nextQueueId;
 
@@ -91,7 +93,7 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
     this(options, groupId, metadata, FormatVersion.CURRENT);
   }
 
-  private BrokerFixture(
+  BrokerFixture(
       BrokerOptions options, int groupId, ClusterMetadata metadata, int formatVersion) {
     log.setFormatVersion(formatVersion);
     environment =
@@ -120,6 +122,11 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
   /** Returns the log position of a record id, such as a send returns. */
   public long toPosition(long recordId) {
     return broker.getRecordIds().toPosition(recordId);
+  }
+
+  void setSender(NodeRequestSender sender) {
+    this.sender = sender;
+    broker.getPeers().setSender(sender);
   }
 
   public void setLeader(boolean leader) {
@@ -231,6 +238,7 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
     executors.discardAll();
     log.rewindTo(checkpointPosition);
     broker = openBroker();
+    broker.getPeers().setSender(sender);
     runUntilIdle();
     setLeader(true);
     runUntilIdle();
@@ -245,7 +253,8 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
       while (offset < queues.getIndexStore().getEndOffset(queue.queueId())) {
         IndexEntries entries = readEntries(queue.queueId(), offset);
         for (int i = 0; i < entries.getCount(); i++) {
-          if (entries.getVisiblePosition(i) >= queues.getExpiredPosition(queue.queueId())) {
+          if (entries.isPresent(i)
+              && entries.getVisiblePosition(i) >= queues.getExpiredPosition(queue.queueId())) {
             assertThat(entries.getPosition(i))
                 .as("position of an unexpired record")
                 .isGreaterThanOrEqualTo(storage.getStartPosition());

@@ -1,5 +1,6 @@
 package io.pomelo.broker.queue;
 
+import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.KeyFilter;
@@ -12,7 +13,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +25,8 @@ public final class MessageCounter {
   /** About 5 MiB, for 33 million offsets. */
   private static final int MAX_CACHED_CHUNKS = 4096;
 
-  /** Keeps one count below a second or so. It estimates the rest, which later counts read. */
-  private static final int MAX_READ_CHUNKS = 128;
+  /** A load that takes longer ends early. Later ones read the rest. */
+  private static final long MAX_LOAD_MS = 1000;
 
   /**
    * A split or a new import of the queue changes the key.
@@ -40,42 +40,44 @@ public final class MessageCounter {
       long denseStartOffset,
       long number) {}
 
+  private record Load(int queueId, List<OffsetRange> ranges, long deadlineMs, Runnable onLoaded) {}
+
+  private final Clock clock;
   private final QueueTable queues;
   private final QueueIndexStore indexStore;
 
   /** The offsets with a message, by chunk; the least recently used first. */
   private final SequencedMap<ChunkKey, BitSet> chunks = new LinkedHashMap<>(16, 0.75f, true);
 
-  /** Only the first reads, so that counts share chunks and take one cold reader. */
-  private final Deque<Count> waitingCounts = new ArrayDeque<>();
+  /** Only the first reads, so that loads share chunks and take one cold reader. */
+  private final Deque<Load> waitingLoads = new ArrayDeque<>();
 
-  private boolean isAdvancing;
+  private boolean isReading;
 
-  MessageCounter(QueueTable queues, QueueIndexStore indexStore) {
+  MessageCounter(Clock clock, QueueTable queues, QueueIndexStore indexStore) {
+    this.clock = clock;
     this.queues = queues;
     this.indexStore = indexStore;
   }
 
-  /** Returns whether each offset of the queue from {@code offset} on holds one of its messages. */
-  public boolean isDense(int queueId, long offset) {
-    return offset >= indexStore.getLayout(queueId).denseStartOffset();
+  /** Returns whether {@link #countMessages} estimates nothing. {@code ranges} ascend. */
+  public boolean isExact(int queueId, List<OffsetRange> ranges) {
+    return findUnknownChunk(queueId, ranges) == null;
   }
 
   /**
-   * Counts the unexpired messages in {@code ranges}, which ascend, and calls {@code resultHandler},
-   * possibly before this returns. Offsets that are unreadable at present are estimated.
+   * Reads the index for {@link #countMessages}, and then runs {@code onLoaded}, possibly before
+   * this returns. It gives up on a slow or failed read.
    */
-  public void countMessages(int queueId, List<OffsetRange> ranges, LongConsumer resultHandler) {
-    if (findUnknownChunk(queueId, ranges) == null) {
-      resultHandler.accept(estimateCount(queueId, ranges));
-      return;
-    }
-    waitingCounts.add(new Count(queueId, ranges, resultHandler));
-    advanceCounts();
+  public void loadRanges(int queueId, List<OffsetRange> ranges, Runnable onLoaded) {
+    waitingLoads.add(new Load(queueId, ranges, clock.getMonotonicMs() + MAX_LOAD_MS, onLoaded));
+    advanceLoads();
   }
 
-  /** Like {@link #countMessages}, but estimates all that is not cached from the hash ranges. */
-  public long estimateCount(int queueId, List<OffsetRange> ranges) {
+  /**
+   * Counts the messages in {@code ranges}. It estimates what is not cached from the hash ranges.
+   */
+  public long countMessages(int queueId, List<OffsetRange> ranges) {
     QueueLayout layout = indexStore.getLayout(queueId);
     double count = 0;
     for (OffsetRange range : ranges) {
@@ -121,43 +123,29 @@ public final class MessageCounter {
     return null;
   }
 
-  private void advanceCounts() {
-    while (!isAdvancing && !waitingCounts.isEmpty()) {
-      Count count = waitingCounts.element();
+  private void advanceLoads() {
+    while (!isReading && !waitingLoads.isEmpty()) {
+      Load load = waitingLoads.element();
       ChunkKey key =
-          count.remainingChunkCount-- > 0 ? findUnknownChunk(count.queueId, count.ranges) : null;
+          clock.getMonotonicMs() < load.deadlineMs()
+              ? findUnknownChunk(load.queueId(), load.ranges())
+              : null;
       if (key == null) {
-        waitingCounts.remove();
-        count.resultHandler.accept(estimateCount(count.queueId, count.ranges));
+        waitingLoads.remove().onLoaded().run();
       } else {
-        isAdvancing = true;
-        new ChunkRead(count, key).readFrom(key.number() * CHUNK_OFFSETS);
+        isReading = true;
+        new ChunkRead(key).readFrom(key.number() * CHUNK_OFFSETS);
       }
     }
   }
 
-  private static final class Count {
-    final int queueId;
-    final List<OffsetRange> ranges;
-    final LongConsumer resultHandler;
-    int remainingChunkCount = MAX_READ_CHUNKS;
-
-    Count(int queueId, List<OffsetRange> ranges, LongConsumer resultHandler) {
-      this.queueId = queueId;
-      this.ranges = ranges;
-      this.resultHandler = resultHandler;
-    }
-  }
-
   private final class ChunkRead implements QueueIndexStore.ReadCallback {
-    private final Count count;
     private final ChunkKey key;
     private final long startOffset;
     private final long endOffset;
     private final BitSet presentOffsets = new BitSet();
 
-    ChunkRead(Count count, ChunkKey key) {
-      this.count = count;
+    ChunkRead(ChunkKey key) {
       this.key = key;
       startOffset = key.number() * CHUNK_OFFSETS;
       endOffset = Math.min(startOffset + CHUNK_OFFSETS, key.denseStartOffset());
@@ -188,13 +176,13 @@ public final class MessageCounter {
 
     @Override
     public void onFailure(IOException failure) {
-      count.remainingChunkCount = 0;
+      waitingLoads.remove().onLoaded().run();
       finishRead();
     }
 
     private void finishRead() {
-      isAdvancing = false;
-      advanceCounts();
+      isReading = false;
+      advanceLoads();
     }
   }
 }

@@ -17,6 +17,7 @@ import io.pomelo.protocol.metadata.ShardMove;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.index.IndexEditor;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.PrefixScale;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,8 +85,14 @@ public final class QueueMoves {
         && queues.getSeals().isSealed(queueId);
   }
 
-  public List<Integer> listHiddenQueueIds() {
-    return hiddenQueues.listQueues().stream().map(HiddenQueue::queueId).toList();
+  /** Returns a scan of the hidden and the given-up messages, which this group cannot expire. */
+  public ReferenceScan scanUnexpirableMessages() {
+    return new QueueListScan(
+        indexStore,
+        Stream.concat(
+                hiddenQueues.listQueues().stream().map(HiddenQueue::queueId),
+                givenUpQueues.listQueues().stream().map(GivenUpQueue::layoutId))
+            .toList());
   }
 
   /**

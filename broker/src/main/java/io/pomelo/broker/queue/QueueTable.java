@@ -129,7 +129,7 @@ public final class QueueTable implements BrokerComponent {
     timeSearch =
         new TimeSearch(this, new LogTimeSearch(timeline, context.recordReader()), remoteHistory);
     prefixCutoffs = new PrefixCutoffs(indexStore, timeSearch);
-    counter = new MessageCounter(this, indexStore);
+    counter = new MessageCounter(context.clock(), this, indexStore);
     offsetEpochs = new OffsetEpochTable(checkpoint);
     context.recordIds().addRestoreListener(this::beginOffsetEpoch);
     seals = new QueueSeals(indexStore);

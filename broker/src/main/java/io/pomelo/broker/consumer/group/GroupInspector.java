@@ -7,7 +7,6 @@ import io.pomelo.broker.consumer.state.ConsumerGroup;
 import io.pomelo.broker.consumer.state.GroupDirectory;
 import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.Member;
-import io.pomelo.broker.consumer.state.ProgressTable;
 import io.pomelo.broker.consumer.state.Subscription;
 import io.pomelo.broker.consumer.state.TopicQueues;
 import io.pomelo.broker.core.Dispatcher;
@@ -249,11 +248,8 @@ final class GroupInspector {
 
   private long computeLag(Subscription subscription, int slot) {
     int queueId = subscription.getQueues().getQueueId(slot);
-    ProgressTable progress = subscription.getProgress();
-    return progress.countUnacknowledged(
-        slot,
-        expiredOffsets.skipExpiredOffsets(queueId, progress.getWatermark(slot)),
-        indexStore.getEndOffset(queueId));
+    return expiredOffsets.countUnacknowledged(
+        queueId, subscription.getProgress().getProgress(slot));
   }
 
   private Page<QueueStatus> listQueues(Subscription subscription, int firstSlot) {

@@ -82,12 +82,7 @@ public final class DeadLetterBacklog {
   }
 
   private long countUnresolved(int queueId) {
-    QueueProgress resolved = getResolvedOffsets(queueId);
-    return queueTable.getIndexStore().getEndOffset(queueId)
-        - resolved.watermark()
-        - resolved.ranges().stream()
-            .mapToLong(range -> range.endOffset() - range.startOffset())
-            .sum();
+    return expiredOffsets.countUnacknowledged(queueId, getResolvedOffsets(queueId));
   }
 
   private @Nullable Subscription findSlowestReader(int queueId) {

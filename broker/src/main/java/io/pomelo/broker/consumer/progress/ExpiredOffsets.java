@@ -1,10 +1,13 @@
 package io.pomelo.broker.consumer.progress;
 
+import io.pomelo.broker.queue.MessageCounter;
 import io.pomelo.broker.queue.OffsetSearch;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -123,6 +126,28 @@ public final class ExpiredOffsets {
   /** Returns the first unexpired offset from a subscription's {@code watermark} on. */
   public long skipExpiredOffsets(int queueId, long watermark) {
     return skipExpiredOffsets(queueId, watermark, /* isWatermark= */ true);
+  }
+
+  /** Counts the queue's unexpired messages that {@code progress} does not acknowledge. */
+  public long countUnacknowledged(int queueId, QueueProgress progress) {
+    List<OffsetRange> ranges = new ArrayList<>();
+    long offset = skipExpiredOffsets(queueId, progress.watermark());
+    for (OffsetRange acknowledged : progress.ranges()) {
+      if (acknowledged.startOffset() > offset) {
+        ranges.add(new OffsetRange(offset, acknowledged.startOffset()));
+      }
+      offset = Math.max(offset, acknowledged.endOffset());
+    }
+    if (offset < indexStore.getEndOffset(queueId)) {
+      ranges.add(new OffsetRange(offset, indexStore.getEndOffset(queueId)));
+    }
+    MessageCounter counter = queueTable.getCounter();
+    if (neededSearches != null && !counter.isExact(queueId, ranges)) {
+      CompletableFuture<Void> load = new CompletableFuture<>();
+      neededSearches.add(load);
+      counter.loadRanges(queueId, ranges, () -> load.complete(null));
+    }
+    return counter.countMessages(queueId, ranges);
   }
 
   private long skipExpiredOffsets(int queueId, long minOffset, boolean isWatermark) {

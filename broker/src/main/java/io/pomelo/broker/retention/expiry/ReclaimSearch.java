@@ -12,6 +12,7 @@ import io.pomelo.storage.index.IndexCursor;
 import io.pomelo.storage.log.LogRetention;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +78,11 @@ final class ReclaimSearch implements IndexWalk {
             startPosition,
             endPosition,
             log.getSegmentSize() / REGIONS_PER_SEGMENT);
-    hiddenScan = liveRecords.scanHiddenReferences(endPosition);
+    hiddenScan =
+        ReferenceScan.concatenateScans(
+            List.of(
+                () -> liveRecords.scanHiddenReferences(endPosition),
+                queues.getMoves()::scanUnexpirableMessages));
     visibleEndPosition = queues.getTimeline().findPositionByRecord(endPosition);
     cursor = queues.getIndexStore().newCursor(BATCH_ENTRIES);
   }

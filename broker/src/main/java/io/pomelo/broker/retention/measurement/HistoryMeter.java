@@ -149,7 +149,8 @@ public final class HistoryMeter {
     }
     SizeCurve curve = curvesByQueueId.get(queueId);
     long endOffset = queues.getIndexStore().getEndOffset(queueId);
-    if (curve == null || endOffset < curve.getEndOffset()) {
+    int revision = queues.getIndexStore().getLayout(queueId).computeRevision(0);
+    if (curve == null || endOffset < curve.getEndOffset() || revision != curve.getRevision()) {
       reading = new IndexReading(queueId);
     } else if (endOffset > curve.getEndOffset()) {
       curve.discardBefore(queues.getExpiredPosition(queueId));
@@ -182,6 +183,7 @@ public final class HistoryMeter {
       endOffset = queues.getIndexStore().getEndOffset(queueId);
       endPosition = queues.getLastVisiblePosition(queueId) + 1;
       publishedBytes = queues.getPublishedBytes(queueId);
+      curve.setRevision(queues.getIndexStore().getLayout(queueId).computeRevision(0));
       cursor.seekRange(queueId, 0, endOffset);
     }
 

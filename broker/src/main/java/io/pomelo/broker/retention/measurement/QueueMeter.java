@@ -202,11 +202,9 @@ public final class QueueMeter implements IndexWalk {
   /** Returns the count of messages that the completed measurement includes. */
   long getMeasuredCount() {
     long endOffset = queues.getIndexStore().getEndOffset(queueId);
-    return queues.getCounter().isDense(queueId, getFirstOffset())
-        ? endOffset - getFirstOffset()
-        : queues
-            .getCounter()
-            .estimateCount(queueId, List.of(new OffsetRange(getFirstOffset(), endOffset)));
+    return queues
+        .getCounter()
+        .countMessages(queueId, List.of(new OffsetRange(getFirstOffset(), endOffset)));
   }
 
   /**

@@ -16,6 +16,18 @@ final class SizeCurve {
   private static final int FIELD_COUNT = 3;
 
   private long[] marks = {};
+
+  /** Of the queue's layout. A split or a copy of history changes it, and invalidates the marks. */
+  private int revision;
+
+  int getRevision() {
+    return revision;
+  }
+
+  void setRevision(int revision) {
+    this.revision = revision;
+  }
+
   private int markCount;
 
   /** No value may decrease. Beyond {@code maxCount}, the most predictable marks are removed. */
