@@ -175,7 +175,9 @@ public final class Broker implements StateMachine, RequestHandler {
         new HistoryService(
             context,
             queues,
-            () -> diskUsage.isShortOfSpace() || backlog.computeGroupDelayMs() > MAX_HISTORY_COPY_DELAY_MS,
+            () ->
+                diskUsage.isShortOfSpace()
+                    || backlog.computeGroupDelayMs() > MAX_HISTORY_COPY_DELAY_MS,
             () ->
                 Math.min(timers.getLowestPendingPosition(), transactions.getLowestHeldPosition()));
     SequencedMap<String, MoveParticipant> participants = new LinkedHashMap<>();

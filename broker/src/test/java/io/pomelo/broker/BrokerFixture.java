@@ -93,8 +93,7 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
     this(options, groupId, metadata, FormatVersion.CURRENT);
   }
 
-  BrokerFixture(
-      BrokerOptions options, int groupId, ClusterMetadata metadata, int formatVersion) {
+  BrokerFixture(BrokerOptions options, int groupId, ClusterMetadata metadata, int formatVersion) {
     log.setFormatVersion(formatVersion);
     environment =
         new BrokerEnvironment(
