@@ -196,7 +196,7 @@ public final class Simulation {
   }
 
   private void startGrowth() {
-    workload.getChecker().expectSealedQueues();
+    workload.getChecker().expectSplits();
     operator = new GrowthOperator(kernel, cluster, workload);
     operator.startOperations();
   }
@@ -246,8 +246,7 @@ public final class Simulation {
                 && cluster.isIdle()
                 && cluster.allBrokersMatch(broker -> PendingWork.listItems(broker).isEmpty()));
     if (operator != null) {
-      // Sealed queues stay until their messages expire.
-      faults.skipToLastTimer();
+
       runUntil("all moves and removals are complete", operator::isSettled);
     }
     // The checker does not miss a timer that could still be on time.

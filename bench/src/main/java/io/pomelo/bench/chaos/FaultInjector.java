@@ -45,7 +45,7 @@ final class FaultInjector implements AutoCloseable {
 
   private OptionalLong finalPeriodStartNanos = OptionalLong.empty();
 
-  /** Created for the first growth operation, since it makes the checker expect sealed queues. */
+  /** Created for the first growth operation, since it makes the checker expect splits. */
   private @Nullable GrowthSteps growthSteps;
 
   FaultInjector(

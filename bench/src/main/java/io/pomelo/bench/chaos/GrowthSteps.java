@@ -23,8 +23,8 @@ import java.util.random.RandomGenerator;
 
 /** Runs a growth operation that begins just before a fault, and must be complete after it. */
 final class GrowthSteps implements AutoCloseable {
-  /** A move takes some tens of milliseconds, so faults within this delay hit each of its steps. */
-  private static final long MAX_FAULT_DELAY_MS = 80;
+  /** A small move takes some hundred milliseconds, so faults within this delay hit each step. */
+  private static final long MAX_FAULT_DELAY_MS = 500;
 
   private static final int MAX_QUEUE_COUNT = 4096;
 

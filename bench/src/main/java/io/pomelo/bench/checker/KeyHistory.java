@@ -1,8 +1,6 @@
 package io.pomelo.bench.checker;
 
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +18,6 @@ public final class KeyHistory {
   // therefore null while they are empty.
   private @Nullable UndeliveredList immediateMessages;
   private @Nullable UndeliveredList delayedMessages;
-
-  private @Nullable Map<Integer, KeyHistory> timerHistoriesByQueue;
-
-  /** In a result of {@link #getTimerHistory}, the delivered timer with the latest due time. */
-  @Nullable TrackedMessage latestTimer;
 
   long lastRegisteredId = TrackedMessage.NO_ID;
 
@@ -59,15 +52,6 @@ public final class KeyHistory {
 
   public String getKey() {
     return key;
-  }
-
-  /** Returns the order state of the timers of one queue, for a key that may have several queues. */
-  KeyHistory getTimerHistory(int queue) {
-    if (timerHistoriesByQueue == null) {
-      timerHistoriesByQueue = new HashMap<>();
-    }
-    return timerHistoriesByQueue.computeIfAbsent(
-        queue, _ -> new KeyHistory(topic, key, groupCount));
   }
 
   long getHighestIndex(int groupIndex) {

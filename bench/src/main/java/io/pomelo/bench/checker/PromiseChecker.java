@@ -35,7 +35,7 @@ public final class PromiseChecker {
   private final RecentMessages recentMessages;
   private final RedeliveryChecker redeliveryChecker;
   private final TimerChecker timerChecker;
-  private volatile boolean mayHaveSealedQueues;
+  private volatile boolean mayHaveSplits;
 
   /** Creates a checker for consumer {@code groups} that each subscribe to every topic. */
   public PromiseChecker(int runId, List<String> groups) {
@@ -160,13 +160,13 @@ public final class PromiseChecker {
   }
 
   /**
-   * Declares that queues may be split or moved from now on. A sealed queue fires its timers
-   * independently of its successors, so timers are then ordered only within their queue.
+   * Declares that queues may be split from now on. A message then keeps its offset, but may be
+   * delivered again from a child of its queue.
    */
-  public void expectSealedQueues() {
-    // Every delivery from a successor calls this, and a write would contend for the cache line.
-    if (!mayHaveSealedQueues) {
-      mayHaveSealedQueues = true;
+  public void expectSplits() {
+    // Every delivery from a child calls this, and a write would contend for the cache line.
+    if (!mayHaveSplits) {
+      mayHaveSplits = true;
     }
   }
 
@@ -299,12 +299,13 @@ public final class PromiseChecker {
     unfinishedMessages.removeMessage(message);
   }
 
-  /** A freed message may only reappear at an offset that was already seen. */
+  /** A freed message may only reappear at an offset that was already seen, or at its own. */
   private void checkFinishedMessage(String group, long id, Delivery delivery) {
     ViolationType prohibition = recentMessages.getProhibition(id);
     if (prohibition != null) {
       reportDelivery(prohibition, group, delivery, "message " + id);
-    } else if (getOffsets(delivery).containsOffset(delivery.offset())) {
+    } else if (getOffsets(delivery).containsOffset(delivery.offset())
+        || (mayHaveSplits && recentMessages.mayHaveOffset(id, delivery.offset()))) {
       recordRedelivery(group, id, delivery);
     } else {
       reportDelivery(ViolationType.STORED_TWICE, group, delivery, "finished message " + id);
@@ -327,8 +328,8 @@ public final class PromiseChecker {
     if (!message.isDelivered()) {
       checkFirstDelivery(group, message, delivery);
     }
-    if (message.indexInKey >= message.orderScope.getHighestIndex(groupIndex)) {
-      message.orderScope.setHighestIndex(groupIndex, message.indexInKey);
+    if (message.indexInKey >= message.key.getHighestIndex(groupIndex)) {
+      message.key.setHighestIndex(groupIndex, message.indexInKey);
     } else {
       reportDelivery(
           ViolationType.REORDERED,
@@ -346,41 +347,27 @@ public final class PromiseChecker {
     return true;
   }
 
-  private static @Nullable ViolationType findMismatch(TrackedMessage message, Delivery delivery) {
+  private @Nullable ViolationType findMismatch(TrackedMessage message, Delivery delivery) {
     if (!message.key.getKey().equals(delivery.key())
         || !message.key.getTopic().equals(delivery.topic())) {
       return ViolationType.CORRUPT;
     }
     if (message.isDelivered()
-        && (message.queue != delivery.queue() || message.offset != delivery.offset())) {
+        && ((message.queue != delivery.queue() && !mayHaveSplits)
+            || message.offset != delivery.offset())) {
       return ViolationType.STORED_TWICE;
     }
     return message.getProhibition();
   }
 
-  /** Orders a timer among those of its own queue only. */
-  private void checkIndependentTimer(String group, TrackedMessage timer, Delivery delivery) {
-    KeyHistory scope = timer.key.getTimerHistory(timer.queue);
-    TrackedMessage latest = scope.latestTimer;
-    if (latest == null || latest.dueAtMs < timer.dueAtMs) {
-      scope.latestTimer = timer;
-    } else if (timer.mustPrecede(latest)) {
-      reportDelivery(
-          ViolationType.REORDERED, group, delivery, timer + " after message " + latest.id);
-    }
-    timer.orderScope = scope;
-
-    recentMessages.markIndependent(timer.id);
-  }
-
   private void checkFirstDelivery(String group, TrackedMessage message, Delivery delivery) {
     KeyHistory key = message.key;
-    boolean isIndependent = message.isDelayed() && mayHaveSealedQueues;
+
     message.queue = delivery.queue();
     message.offset = delivery.offset();
     if (message.overtakenById == TrackedMessage.NO_ID) {
       key.updateUndeliveredList(message, UndeliveredList::removeDelivered);
-    } else if (!isIndependent) {
+    } else {
       reportDelivery(
           ViolationType.REORDERED,
           group,
@@ -401,15 +388,12 @@ public final class PromiseChecker {
       // For a commit that only a check reported, a delivery is the only proof that it is stored.
       message.transaction.confirmCommit(clock.millis());
     }
-    if (isIndependent) {
-      checkIndependentTimer(group, message, delivery);
+    message.indexInKey = key.deliveredCount++;
+    recentMessages.setOffset(message.id, delivery.offset());
+    if (key.lastDeliveredId != TrackedMessage.NO_ID) {
+      recentMessages.setSuccessorId(key.lastDeliveredId, message.id);
     }
-    KeyHistory scope = message.orderScope;
-    message.indexInKey = scope.deliveredCount++;
-    if (scope.lastDeliveredId != TrackedMessage.NO_ID) {
-      recentMessages.setSuccessorId(scope.lastDeliveredId, message.id);
-    }
-    scope.lastDeliveredId = message.id;
+    key.lastDeliveredId = message.id;
   }
 
   private void recordRedelivery(String group, long id, Delivery delivery) {
@@ -425,7 +409,7 @@ public final class PromiseChecker {
       }
       boolean overtaken =
           message.isDelivered()
-              ? message.orderScope.getHighestIndex(groupIndex) > message.indexInKey
+              ? message.key.getHighestIndex(groupIndex) > message.indexInKey
               : message.overtakenById != TrackedMessage.NO_ID;
       ViolationType type = overtaken ? ViolationType.SKIPPED : ViolationType.LOST;
       violations.addViolation(

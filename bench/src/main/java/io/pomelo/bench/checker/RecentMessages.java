@@ -5,18 +5,19 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What remains known about a message after its {@link TrackedMessage} is freed: its successor in
- * its key, or why it must not be delivered. A fixed ring indexed by message id, in which a newer
- * message overwrites an older one. Thread-safe.
+ * What remains known about a message after its {@link TrackedMessage} is freed: its offset and its
+ * successor in its key, or why it must not be delivered. A fixed ring indexed by message id, in
+ * which a newer message overwrites an older one. Thread-safe.
  */
 final class RecentMessages {
   private static final List<ViolationType> TYPES = List.of(ViolationType.values());
 
-  // A slot is: u24 id / capacity | u1 independent | u7 index in TYPES + 1, or 0
-  // | i32 successor id - id, or 0.
-  private static final int GENERATION_SHIFT = 40;
-  private static final int PROHIBITION_SHIFT = 32;
-  private static final long INDEPENDENT_BIT = 1L << 39;
+  // A slot is: u16 id / capacity | u1 delivered | u15 low bits of the offset if delivered, or else
+  // the index in TYPES + 1, or 0 | i32 successor id - id, or 0.
+  private static final int GENERATION_SHIFT = 48;
+  private static final int DETAIL_SHIFT = 32;
+  private static final long DELIVERED_BIT = 1L << 47;
+  private static final long DETAIL_MASK = (1 << 15) - 1;
 
   private final AtomicLongArray slots;
 
@@ -24,12 +25,12 @@ final class RecentMessages {
     slots = new AtomicLongArray(capacity);
   }
 
-  /** Both messages are independent, or neither is. */
   void setSuccessorId(long id, long successorId) {
     long distance = successorId - id;
     if (distance == (int) distance) {
       writeSlot(
-          id, (readSlot(successorId) & INDEPENDENT_BIT) | Integer.toUnsignedLong((int) distance));
+          id,
+          (readSlot(id) >>> DETAIL_SHIFT << DETAIL_SHIFT) | Integer.toUnsignedLong((int) distance));
     }
   }
 
@@ -39,21 +40,23 @@ final class RecentMessages {
     return distance == 0 ? TrackedMessage.NO_ID : id + distance;
   }
 
-  /** Notes that the message is ordered only with the timers of its key and queue. */
-  void markIndependent(long id) {
-    writeSlot(id, INDEPENDENT_BIT);
+  void setOffset(long id, long offset) {
+    writeSlot(id, DELIVERED_BIT | (offset & DETAIL_MASK) << DETAIL_SHIFT);
   }
 
-  boolean isIndependent(long id) {
-    return (readSlot(id) & INDEPENDENT_BIT) != 0;
+  /** Returns false if the message is known to have another offset. */
+  boolean mayHaveOffset(long id, long offset) {
+    long slot = readSlot(id);
+    return (slot & DELIVERED_BIT) == 0 || ((slot >>> DETAIL_SHIFT ^ offset) & DETAIL_MASK) == 0;
   }
 
   void setProhibition(long id, ViolationType type) {
-    writeSlot(id, (TYPES.indexOf(type) + 1L) << PROHIBITION_SHIFT);
+    writeSlot(id, (TYPES.indexOf(type) + 1L) << DETAIL_SHIFT);
   }
 
   @Nullable ViolationType getProhibition(long id) {
-    int code = (int) ((readSlot(id) & ~INDEPENDENT_BIT) >>> PROHIBITION_SHIFT);
+    long slot = readSlot(id);
+    int code = (slot & DELIVERED_BIT) == 0 ? (int) (slot >>> DETAIL_SHIFT) : 0;
     return code == 0 ? null : TYPES.get(code - 1);
   }
 

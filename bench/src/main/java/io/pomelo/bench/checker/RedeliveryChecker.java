@@ -8,11 +8,10 @@ import java.util.concurrent.ConcurrentHashMap;
  * never 4. It has state only for keys that are in the middle of a replay. Thread-safe.
  */
 final class RedeliveryChecker {
-  private static final int ALL_QUEUES = -1;
 
-  private record GroupKey(String group, String topic, String key, int timerQueue) {}
+  private record GroupKey(String group, String topic, String key) {}
 
-  private record Replay(int queue, long offset, long expectedId) {}
+  private record Replay(long offset, long expectedId) {}
 
   private final Map<GroupKey, Replay> replays = new ConcurrentHashMap<>();
   private final RecentMessages recentMessages;
@@ -27,17 +26,10 @@ final class RedeliveryChecker {
     if (!redelivered && replays.isEmpty()) {
       return;
     }
-    GroupKey groupKey =
-        new GroupKey(
-            group,
-            delivery.topic(),
-            delivery.key(),
-            recentMessages.isIndependent(messageId) ? delivery.queue() : ALL_QUEUES);
+    GroupKey groupKey = new GroupKey(group, delivery.topic(), delivery.key());
     Replay replay = replays.remove(groupKey);
-    if (replay != null
-        && messageId != replay.expectedId()
-        && delivery.queue() == replay.queue()
-        && delivery.offset() > replay.offset()) {
+    if (replay != null && messageId != replay.expectedId() && delivery.offset() > replay.offset()) {
+
       violations.addViolation(
           ViolationType.SKIPPED,
           "after the redelivery of offset "
@@ -54,7 +46,7 @@ final class RedeliveryChecker {
     long successorId =
         redelivered ? recentMessages.getSuccessorId(messageId) : TrackedMessage.NO_ID;
     if (successorId != TrackedMessage.NO_ID) {
-      replays.put(groupKey, new Replay(delivery.queue(), delivery.offset(), successorId));
+      replays.put(groupKey, new Replay(delivery.offset(), successorId));
     }
   }
 

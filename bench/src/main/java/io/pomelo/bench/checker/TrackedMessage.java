@@ -47,9 +47,6 @@ public final class TrackedMessage {
   long offset;
   long indexInKey;
 
-  /** The history to which {@link #indexInKey} refers. */
-  KeyHistory orderScope;
-
   TrackedMessage(
       long id,
       KeyHistory key,
@@ -59,7 +56,7 @@ public final class TrackedMessage {
       DeliveryListener listener) {
     this.id = id;
     this.key = key;
-    this.orderScope = key;
+
     this.sender = sender;
     this.dueAtMs = dueAtMs;
     this.transaction = transaction;

@@ -206,10 +206,10 @@ public final class BenchRun implements AutoCloseable {
   }
 
   /**
-   * Declares that queues may be split or moved; {@code queueCount} counts the open and sealed ones.
+   * Declares that queues may be split or moved; {@code queueCount} returns their current number.
    */
   public void expectLayoutChanges(LongSupplier queueCount) {
-    context.checker().expectSealedQueues();
+    context.checker().expectSplits();
     topics.setQueueCount(queueCount);
   }
 

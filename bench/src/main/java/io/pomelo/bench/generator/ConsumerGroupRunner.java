@@ -194,8 +194,8 @@ public final class ConsumerGroupRunner implements AutoCloseable {
       throw new IllegalStateException(
           "handler failure injected by failure-rate " + spec.failureRate());
     }
-    if (topics.isSuccessor(delivery.topic(), delivery.queue())) {
-      context.checker().expectSealedQueues();
+    if (topics.isSplitChild(delivery.topic(), delivery.queue())) {
+      context.checker().expectSplits();
     }
     context.checker().recordDelivery(groupIndex, delivery);
     long handlerNanos = spec.handlerTime().toNanos();

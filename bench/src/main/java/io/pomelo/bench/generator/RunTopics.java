@@ -62,8 +62,8 @@ final class RunTopics implements AutoCloseable {
         + samplerBySet.get(topicSetIndex).drawIndex(random);
   }
 
-  /** Returns whether a split or a move has added the queue since the topic's creation. */
-  boolean isSuccessor(String topic, int queueIndex) {
+  /** Returns whether a split has added the queue since the topic's creation. */
+  boolean isSplitChild(String topic, int queueIndex) {
     return queueIndex >= minQueueCount
         && queueIndex >= queueCountsByName.getOrDefault(topic, Integer.MAX_VALUE);
   }

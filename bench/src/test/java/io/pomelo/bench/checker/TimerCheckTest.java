@@ -7,6 +7,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TimerCheckTest {
   private static final long DELAY_MS = 20_000;
@@ -166,12 +167,9 @@ class TimerCheckTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false,1,REORDERED", "true,0,REORDERED", "true,1,"})
-  void ordersTimersOnlyWithinTheirQueueOnceQueuesMayBeSealed(
-      boolean expectsSeals, int laterQueue, ViolationType expected) {
-    if (expectsSeals) {
-      history.checker.expectSealedQueues();
-    }
+  @ValueSource(ints = {0, 1})
+  void ordersTimersAcrossASplit(int laterQueue) {
+    history.checker.expectSplits();
     TrackedMessage earlier = history.sendTimer(DELAY_MS - 1);
     TrackedMessage later = history.sendTimer(DELAY_MS);
     history.nowMs += DELAY_MS;
@@ -179,37 +177,19 @@ class TimerCheckTest {
     history.deliverToAll(later);
     history.queue = 0;
     history.deliverToAll(earlier);
-    assertThat(history.finishHistory()).isEqualTo(expected == null ? Set.of() : Set.of(expected));
-  }
-
-  @Test
-  void rejectsAnOvertakingTimerOfTheSameQueueAfterOneOfASuccessor() {
-    history.checker.expectSealedQueues();
-    TrackedMessage earliest = history.sendTimer(DELAY_MS - 2);
-    TrackedMessage inSameQueue = history.sendTimer(DELAY_MS - 1);
-    TrackedMessage inSuccessor = history.sendTimer(DELAY_MS);
-    history.nowMs += DELAY_MS;
-    history.queue = 1;
-    history.deliverToAll(inSuccessor);
-    history.queue = 0;
-    history.deliverToAll(inSameQueue);
-    history.deliverToAll(earliest);
     history.assertViolations(ViolationType.REORDERED);
   }
 
   @ParameterizedTest
   @CsvSource({"false,", "true,SKIPPED"})
-  void checksTheReplayOfTimersInEachQueueAfterASeal(boolean hasGap, ViolationType expected) {
-    history.checker.expectSealedQueues();
+  void checksTheReplayOfTimersAcrossASplit(boolean hasGap, ViolationType expected) {
+    history.checker.expectSplits();
     TrackedMessage first = history.sendTimer(DELAY_MS - 3);
     TrackedMessage second = history.sendTimer(DELAY_MS - 2);
     TrackedMessage third = history.sendTimer(DELAY_MS - 1);
-    TrackedMessage inSuccessor = history.sendTimer(DELAY_MS);
     history.nowMs += DELAY_MS;
     history.deliverToAll(first, second, first);
     history.queue = 1;
-    history.deliverToAll(inSuccessor);
-    history.queue = 0;
     if (!hasGap) {
       history.deliverToAll(second);
     }
@@ -218,8 +198,8 @@ class TimerCheckTest {
   }
 
   @Test
-  void rejectsAnEventThatOvertakesOneInASealedQueue() {
-    history.checker.expectSealedQueues();
+  void rejectsAnEventThatOvertakesOneOfTheParentQueue() {
+    history.checker.expectSplits();
     TrackedMessage first = history.sendMessage();
     TrackedMessage second = history.sendMessage();
     history.queue = 1;

@@ -3,14 +3,15 @@ package io.pomelo.simulation.growth;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.client.GrowthAdmin;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.GrowthStatus;
-import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.growth.SynchronizeGroupRequest;
 import io.pomelo.protocol.metadata.AddGroupRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.move.MoveReport;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.simulation.cluster.ClusterObserver;
 import io.pomelo.simulation.cluster.Machine;
@@ -84,35 +85,34 @@ public final class GrowthOperator implements ClusterObserver {
         });
   }
 
-  /**
-   * Returns whether all additions, moves and removals are complete, and no sealed queue is left.
-   */
+  /** Returns whether all additions, moves and removals are complete. */
   public boolean isSettled() {
     return finalStatus != null
         && additionsByGroupId.isEmpty()
         && cluster.listRemovedGroupIds().isEmpty()
         && finalStatus.movingGroupIds().isEmpty()
         && finalStatus.drainingGroupIds().isEmpty()
-        && finalStatus.sealedQueueCount() == 0
         && cluster.getTopology().controllerNodeIds().size() == foundingControllerIds.size();
   }
 
   @Override
   public void onRequest(Machine machine, FrameType type, ByteBuf body) {
-    if (type == FrameType.GET_SUBSCRIBERS) {
-      kernel.getTrace().countEvent(GrowthEvent.SUBSCRIPTIONS_REQUESTED);
-    } else if (type == FrameType.SYNCHRONIZE_GROUP) {
-      for (GrowthWait wait : SynchronizeGroupRequest.decode(body).report().waits()) {
-        switch (wait.cause()) {
-          case UNACKNOWLEDGED_MESSAGES ->
-              kernel.getTrace().countEvent(GrowthEvent.SEALED_WITH_BACKLOG);
-          case OPEN_TRANSACTIONS ->
-              kernel.getTrace().countEvent(GrowthEvent.SEALED_WITH_OPEN_TRANSACTION);
-          case PENDING_TIMERS ->
-              kernel.getTrace().countEvent(GrowthEvent.SEALED_WITH_PENDING_TIMER);
-          default -> {}
-        }
-      }
+    if (type != FrameType.SYNCHRONIZE_GROUP) {
+      return;
+    }
+    GroupReport report = SynchronizeGroupRequest.decode(body).report();
+    countIf(report.givenUpQueueCount() > 0, GrowthEvent.HISTORY_LEFT_IN_SOURCE);
+    for (MoveReport move : report.moves()) {
+      countIf(move.stage() == MoveReport.Stage.HANDED_OVER, GrowthEvent.MOVE_HANDED_OVER);
+      countIf(move.stage() == MoveReport.Stage.CANCELLED, GrowthEvent.MOVE_CANCELLED);
+      countIf(move.copiedBytes() > 0, GrowthEvent.MOVE_COPIED_RECORDS);
+      countIf(!move.waitCause().isEmpty(), GrowthEvent.MOVE_WAITED);
+    }
+  }
+
+  private void countIf(boolean condition, GrowthEvent event) {
+    if (condition) {
+      kernel.getTrace().countEvent(event);
     }
   }
 

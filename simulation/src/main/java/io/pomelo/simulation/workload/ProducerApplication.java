@@ -217,7 +217,7 @@ final class ProducerApplication {
 
   private void recordFailure(Send send, PomeloException failure) {
     switch (failure) {
-      // The checked topics are never deleted, and a seal must be invisible to the application.
+      // The checked topics are never deleted, and a move must be invisible to the application.
       case SendRefusedException _
           when failure.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND
               || failure.getErrorCode() == ErrorCode.QUEUE_SEALED ->

@@ -55,8 +55,8 @@ class GrowthScenarioTest {
   private final Set<String> failingBodies = new HashSet<>();
 
   @BeforeEach
-  void expectSealedQueues() {
-    scenario.workload.getChecker().expectSealedQueues();
+  void expectSplits() {
+    scenario.workload.getChecker().expectSplits();
   }
 
   @Test
@@ -264,7 +264,7 @@ class GrowthScenarioTest {
   @Test
   void regularTopicChangesDoNotPostponeAMove() {
     Scenario larger = new Scenario(3);
-    larger.workload.getChecker().expectSealedQueues();
+    larger.workload.getChecker().expectSplits();
     AdminClient operator = new ScriptedClient(larger).client.newAdminClient();
     int groupId =
         larger.cluster.getControllerGroup().findLeader().orElseThrow().getConfig().groupId() == 0
@@ -339,7 +339,7 @@ class GrowthScenarioTest {
   @Test
   void successorAcceptsNoSendWhileItsPredecessorIsStillOpen() {
     Scenario larger = new Scenario(3);
-    larger.workload.getChecker().expectSealedQueues();
+    larger.workload.getChecker().expectSplits();
     larger.beginMajorityOutage();
     ScriptedTopic wide = new ScriptedTopic(larger, NAME, 3);
     // Draining group 0 or 1 begins with that group's own move.
@@ -383,7 +383,7 @@ class GrowthScenarioTest {
   @ValueSource(booleans = {false, true})
   void controllerAcceptsChangesWhileTheSourceOfAMoveIsDown(boolean hasSourceSealed) {
     Scenario larger = new Scenario(3);
-    larger.workload.getChecker().expectSealedQueues();
+    larger.workload.getChecker().expectSplits();
     Outage outage = larger.beginMajorityOutage();
     ScriptedTopic wide = new ScriptedTopic(larger, NAME, 3);
     int groupId =

@@ -30,14 +30,14 @@ class MemoryScenarioTest {
 
     assertThat(scenario.awaitResult(admin.describeClusterAsync()).getTopic("events"))
         .isEqualTo(topic.metadata);
-    scenario.workload.getChecker().expectSealedQueues();
+    scenario.workload.getChecker().expectSplits();
     scenario.awaitResult(admin.getGrowth().raiseQueueCountAsync("events", 100));
     scenario.checkPromises();
   }
 
   @Test
   void moveWaitsUntilItsTargetHasMemoryForTheSubscriptions() {
-    scenario.workload.getChecker().expectSealedQueues();
+    scenario.workload.getChecker().expectSplits();
     new ScriptedTopic(scenario, "events", 8000);
     subscribeGroups("events", 40);
 

@@ -49,7 +49,7 @@ final class SplitTopic {
     sourceGroupId = topic.metadata.queueRanges().getFirst().groupId();
     admin = topic.sender.client.newAdminClient();
     transactionProducer = topic.sender.newTransactionProducer(_ -> TransactionState.UNKNOWN);
-    scenario.workload.getChecker().expectSealedQueues();
+    scenario.workload.getChecker().expectSplits();
   }
 
   void raiseQueueCount(int queueCount) {

@@ -50,7 +50,7 @@ class UpgradeScenarioTest {
   @Test
   void controllerMovesOnlyToNodesThatSupportItsFormatVersion() {
     Scenario scenario = Scenario.startAtFormatVersion(FormatVersion.V3, 2);
-    scenario.workload.getChecker().expectSealedQueues();
+    scenario.workload.getChecker().expectSplits();
     scenario.beginMajorityOutage();
     List.of(0, 1, 2, 4).forEach(nodeId -> upgradeNode(scenario, nodeId));
     scenario.runForMs(2000);
