@@ -55,13 +55,15 @@ final class CancellationHandler {
       TimerMoves moves,
       OwnerSearches searches) {
     ownership = searches.getOwnership();
-    movedCancellations =
-        new MovedCancellations(context, queues, store, moves, searches, this::cancelTimers);
+
     this.context = context;
     this.queues = queues;
     this.store = store;
     this.heldTimers = heldTimers;
     verifier = new HandleVerifier(context.recordReader(), store, rollbackFinder);
+    movedCancellations =
+        new MovedCancellations(
+            context, queues, store, moves, verifier, searches, this::cancelTimers);
   }
 
   void registerHandlers(Dispatcher dispatcher) {

@@ -22,6 +22,7 @@ import io.pomelo.protocol.timer.CancelTimersRequest.Timer;
 import io.pomelo.protocol.timer.CancelTimersResponse;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.queue.EntryBatch;
+import io.pomelo.storage.schedule.CancelOutcome;
 import io.pomelo.storage.schedule.ScheduleStore;
 import io.pomelo.storage.schedule.StoredTimer;
 import io.pomelo.storage.schedule.TimerHistory;
@@ -41,7 +42,11 @@ final class MovedCancellations {
 
   /** Without an owner, a former one's history tells whether the timer's due time has passed. */
   private static final List<ErrorCode> FALLBACKS =
-      List.of(ErrorCode.TIMER_NOT_FOUND, ErrorCode.NONE, ErrorCode.TIMER_ALREADY_FIRED);
+      List.of(
+          ErrorCode.TIMER_NOT_FOUND,
+          CancelTimersResponse.UNVERIFIED,
+          ErrorCode.NONE,
+          ErrorCode.TIMER_ALREADY_FIRED);
 
   private static final Result UNKNOWN = new Result(ErrorCode.TIMER_NOT_FOUND, /* isFinal= */ false);
 
@@ -62,6 +67,7 @@ final class MovedCancellations {
   private final QueueTable queues;
   private final ScheduleStore store;
   private final TimerMoves moves;
+  private final HandleVerifier verifier;
 
   private final OwnerSearches searches;
   private final ShardOwnership ownership;
@@ -73,12 +79,14 @@ final class MovedCancellations {
       QueueTable queues,
       ScheduleStore store,
       TimerMoves moves,
+      HandleVerifier verifier,
       OwnerSearches searches,
       LocalCanceller canceller) {
     this.context = context;
     this.queues = queues;
     this.store = store;
     this.moves = moves;
+    this.verifier = verifier;
     this.searches = searches;
     this.canceller = canceller;
 
@@ -157,9 +165,37 @@ final class MovedCancellations {
             id,
             found -> {
               found.forEach(history -> addHistory(index, history));
+              if (found.isEmpty()
+                  && ownership.mayHaveMoved(ownPosition)
+                  && !isDue(item.argument())) {
+                verifyPurgedTimer(index, new Timer(ownPosition, item.argument()));
+              }
               countTimer();
             });
       }
+    }
+
+    /** If no group has a timer before its due time, and its handle is valid, it is cancelled. */
+    private void verifyPurgedTimer(int index, Timer timer) {
+      remainingCount++;
+      verifier.verifyCancellation(
+          timer,
+          outcome -> {
+            if (outcome == CancelOutcome.CANCELLED || outcome == CancelOutcome.UNVERIFIED) {
+              results.set(
+                  index,
+                  new Result(
+                      outcome == CancelOutcome.CANCELLED
+                          ? ErrorCode.NONE
+                          : CancelTimersResponse.UNVERIFIED,
+                      /* isFinal= */ false));
+            }
+            countTimer();
+          });
+    }
+
+    private boolean isDue(long dueMs) {
+      return dueMs <= context.clock().getWallTimeMs();
     }
 
     /** A timer from before format version 4 has its routing hash in the record only. */
@@ -231,9 +267,7 @@ final class MovedCancellations {
         return ErrorCode.TIMER_ALREADY_FIRED;
       }
       // After the due time, another group may have fired and forgotten it.
-      return history.timer().dueMs() > context.clock().getWallTimeMs()
-          ? ErrorCode.NONE
-          : ErrorCode.TIMER_NOT_FOUND;
+      return isDue(history.timer().dueMs()) ? ErrorCode.TIMER_NOT_FOUND : ErrorCode.NONE;
     }
 
     private void countTimer() {
