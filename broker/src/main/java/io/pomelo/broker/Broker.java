@@ -17,6 +17,7 @@ import io.pomelo.broker.inspection.KeyUsageTracker;
 import io.pomelo.broker.memory.MemoryBudgets;
 import io.pomelo.broker.producer.ProducerService;
 import io.pomelo.broker.producer.SessionTable;
+import io.pomelo.broker.producer.attempt.AttemptHistory;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.queue.RelocatedRecords;
 import io.pomelo.broker.retention.compaction.CompactionService;
@@ -134,6 +135,7 @@ public final class Broker implements StateMachine, RequestHandler {
     new NewConsumerMarks().registerHandlers(dispatcher);
     growth = new GrowthService(context, queues, transactions, timers, consumers);
     sessions = new SessionTable(context, checkpoint, transactions);
+    AttemptHistory attempts = new AttemptHistory(context, checkpoint, queues, transactions);
     liveRecords = new LiveRecords(dispatcher, transactions, timers, queues, compacted);
     diskUsage = new DiskUsage(context, queues, timers, liveRecords);
     compaction = new CompactionService(context, checkpoint, compacted, liveRecords, diskUsage);
@@ -157,10 +159,12 @@ public final class Broker implements StateMachine, RequestHandler {
             timers,
             transactions,
             sessions,
+            attempts,
             backlog,
             new ProducerService(
                 context,
                 sessions,
+                attempts,
                 queues,
                 timers,
                 transactions,

@@ -10,6 +10,7 @@ import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.NettyRuntime;
 import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.client.transaction.AsyncChecker;
 import io.pomelo.protocol.Limits;
 import java.time.Duration;
 import java.util.Arrays;
@@ -76,7 +77,7 @@ public final class PomeloClient implements AutoCloseable {
         cluster,
         options,
         producerGroup,
-        Objects.requireNonNull(checker, "checker"),
+        AsyncChecker.fromBlocking(Objects.requireNonNull(checker, "checker"), cluster.getRuntime()),
         groupId -> true);
   }
 

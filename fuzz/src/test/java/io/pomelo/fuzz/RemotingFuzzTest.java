@@ -128,7 +128,7 @@ class RemotingFuzzTest {
       EmbeddedChannel channel = adapter.openChannel();
       channel.writeInbound(encodeRequest(HeaderFormat.JSON, VALID_SEND));
       adapter.awaitResponses(channel, 1);
-      adapter.ignoreRequests(FrameType.CONFIRM_TIMER_SEND);
+      adapter.ignoreRequests(FrameType.REPORT_ATTEMPTS);
       long previousCount = adapter.getPendingTimerCount();
       String timer = "310&a=shop&b=orders&e=0&i=TIMER_DELAY_SEC\u0001600#" + "x".repeat(64 << 10);
 
@@ -140,29 +140,6 @@ class RemotingFuzzTest {
 
       assertThat(adapter.awaitResponses(channel, 0)).isEmpty();
       assertThat(adapter.getPendingTimerCount() - previousCount).as("stored timers").isEqualTo(24);
-    }
-  }
-
-  @Test
-  void timerWithAnAssignedKeyIsStoredOnlyAfterItsAnnouncement() {
-    try (FuzzedAdapter adapter = new FuzzedAdapter()) {
-      EmbeddedChannel channel = adapter.openChannel();
-      channel.writeInbound(encodeRequest(HeaderFormat.JSON, VALID_SEND));
-      adapter.awaitResponses(channel, 1);
-      adapter.ignoreRequests(FrameType.CONFIRM_TIMER_SEND);
-      long previousCount = adapter.getPendingTimerCount();
-
-      channel.writeInbound(
-          encodeRequest(
-              HeaderFormat.JSON,
-              "310&a=shop&b=orders&e=0&g=1800000000000&i=TIMER_DELAY_SEC\u0001600\u0002UNIQ_KEY\u0001order-1#body"));
-      adapter.runForMs(100);
-      assertThat(adapter.getPendingTimerCount()).as("unannounced timers").isEqualTo(previousCount);
-
-      adapter.ignoreRequests(null);
-      assertThat(adapter.awaitResponses(channel, 1).getFirst().code())
-          .isEqualTo(ResponseCode.SUCCESS);
-      assertThat(adapter.getPendingTimerCount()).isEqualTo(previousCount + 1);
     }
   }
 

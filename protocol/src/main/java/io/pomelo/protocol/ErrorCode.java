@@ -64,6 +64,10 @@ public enum ErrorCode {
   BACKLOG_QUOTA_EXCEEDED(65),
   /** Another attempt of the send call has stored the message. Only PRODUCE_ATTEMPTS gets this. */
   ALREADY_STORED(66),
+  /** Its client may have given up the attempt. The refusal affects no other send of its key. */
+  ATTEMPT_OVERTAKEN(133),
+  /** A recall or a rollback has ended the attempt, so it must not be acknowledged. */
+  ATTEMPT_WITHDRAWN(134),
 
   /** The transaction already has the opposite decision. */
   TRANSACTION_CONFLICT(80),
@@ -95,6 +99,13 @@ public enum ErrorCode {
 
   public int getCode() {
     return code;
+  }
+
+  /**
+   * Returns whether a record's rejection with this code lets the later sends of its key continue.
+   */
+  public boolean concernsOnlyItsAttempt() {
+    return this == ATTEMPT_OVERTAKEN || this == ATTEMPT_WITHDRAWN;
   }
 
   /** Returns the constant with the wire number {@code code}. */

@@ -9,7 +9,6 @@ import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.MessageReader;
 import io.pomelo.connector.producer.PauseDetector;
 import io.pomelo.protocol.TopicNames;
-import io.pomelo.protocol.node.TimerSendQuery;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.rocketmq.admin.ConnectionAdminService;
 import io.pomelo.rocketmq.admin.GroupAdminService;
@@ -104,10 +103,6 @@ public final class RocketMqAdapter {
             .checkNamespace(namespace, TopicNames.getRetryTopic(request.getGroup()));
       }
     }
-  }
-
-  public boolean confirmTimerSend(TimerSendQuery query) {
-    return sends.confirmTimerSend(query);
   }
 
   /**

@@ -25,7 +25,6 @@ import io.pomelo.protocol.node.NodeStatusRequest;
 import io.pomelo.protocol.node.NodeVersion;
 import io.pomelo.protocol.node.RelayRequest;
 import io.pomelo.protocol.node.SignedCommit;
-import io.pomelo.protocol.node.TimerSendQuery;
 import io.pomelo.protocol.node.TransferLeadershipRequest;
 import io.pomelo.protocol.security.PreviousLogins;
 import io.pomelo.raft.Replica;
@@ -209,11 +208,6 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
           requireReplicas()
               .handleTransferRequest(
                   request, request.decodeBody(body, TransferLeadershipRequest::decode));
-      case CONFIRM_TIMER_SEND ->
-          respondLater(
-              request,
-              adapters.confirmTimerSend(request.decodeBody(body, TimerSendQuery::decode)),
-              (target, response) -> response.encode(target));
       case LIST_GRPC_PRODUCERS ->
           respondLater(
               request,

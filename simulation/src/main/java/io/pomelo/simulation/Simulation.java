@@ -19,6 +19,7 @@ import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.kernel.SeededRandom;
 import io.pomelo.simulation.restore.ClusterRestores;
 import io.pomelo.simulation.selfassignment.SelfAssignedConsumers;
+import io.pomelo.simulation.stock.StockWorkload;
 import io.pomelo.simulation.workload.ClientMachine;
 import io.pomelo.simulation.workload.SimulatedWorkload;
 import io.pomelo.simulation.workload.WorkloadSettings;
@@ -37,6 +38,11 @@ public final class Simulation {
   private static final double SELF_ASSIGNMENT_SHARE = 0.25;
   private static final double ADMINISTRATION_SHARE = 0.4;
 
+  /**
+   * Of the runs with one broker group. All others have stock clients, whose retries change groups.
+   */
+  private static final double STOCK_CLIENT_SHARE = 0.35;
+
   private final Kernel kernel;
   private final SimulatedCluster cluster;
   private final SimulatedWorkload workload;
@@ -50,6 +56,7 @@ public final class Simulation {
 
   private @Nullable SelfAssignedConsumers selfAssignedConsumers;
   private @Nullable AdministeredWorkload administration;
+  private @Nullable StockWorkload stockClients;
 
   /** Creates a run that starts with {@link #startCluster} and ends with {@link #finishRun}. */
   public Simulation(
@@ -108,6 +115,12 @@ public final class Simulation {
       if (!isUpgrade && !hasGrowth && kernel.getRandom().nextBoolean(SELF_ASSIGNMENT_SHARE)) {
         simulation.selfAssignedConsumers = new SelfAssignedConsumers(kernel, simulation.cluster);
         simulation.selfAssignedConsumers.startContests(simulation.workload);
+      }
+      if (simulation.cluster.getBrokerGroups().size() > 1
+          || kernel.getRandom().nextBoolean(STOCK_CLIENT_SHARE)) {
+        simulation.stockClients =
+            new StockWorkload(
+                kernel, simulation.cluster, simulation.workload, /* isTracked= */ !isUpgrade);
       }
       simulation.disks.scheduleChecks(FAULT_PHASE_NANOS);
       if (hasGrowth) {
@@ -232,6 +245,10 @@ public final class Simulation {
     if (administration != null) {
       runUntil("all dead letters are resolved", administration::isFinished);
     }
+    StockWorkload stock = stockClients;
+    if (stock != null) {
+      runUntil("all calls of stock clients have ended", () -> !stock.hasIncompleteCalls());
+    }
     faults.skipToLastTimer();
     runUntil(
         "no transaction is open",
@@ -255,6 +272,9 @@ public final class Simulation {
     workload.checkCompleteHistory();
     if (administration != null) {
       administration.checkCompleteHistory();
+    }
+    if (stock != null) {
+      stock.checkCompleteHistory();
     }
   }
 

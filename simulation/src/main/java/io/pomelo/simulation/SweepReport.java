@@ -5,6 +5,7 @@ import io.pomelo.simulation.fault.FaultType;
 import io.pomelo.simulation.growth.GrowthEvent;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.RecoveryPath;
+import io.pomelo.simulation.stock.StockEvent;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -111,6 +112,7 @@ final class SweepReport {
     Map<String, List<? extends Enum<?>>> sections = new LinkedHashMap<>();
     sections.put("faults", List.of(FaultType.values()));
     sections.put("recovery_paths", List.of(RecoveryPath.values()));
+    sections.put("stock_clients", List.of(StockEvent.values()));
     if (Arrays.stream(GrowthEvent.values()).anyMatch(frequencies::containsKey)) {
       sections.put("growth", List.of(GrowthEvent.values()));
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.simulation.fault.FaultType;
 import io.pomelo.simulation.growth.GrowthEvent;
 import io.pomelo.simulation.kernel.RecoveryPath;
+import io.pomelo.simulation.stock.StockEvent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -58,8 +59,8 @@ class FixedSeedsTest {
   }
 
   private static List<Enum<?>> listUnreachedEvents(SweepReport report) {
-    return Stream.<Enum<?>>concat(
-            Arrays.stream(FaultType.values()), Arrays.stream(RecoveryPath.values()))
+    return Stream.<Enum<?>[]>of(FaultType.values(), RecoveryPath.values(), StockEvent.values())
+        .<Enum<?>>flatMap(Arrays::stream)
         // The broker repairs its stores in place, so only a defect reaches this path.
         .filter(event -> event != RecoveryPath.DAMAGED_STATE_DISCARDED)
         .filter(event -> report.countSeeds(event) == 0)

@@ -90,6 +90,15 @@ public final class CommandType {
   /** The body is that of PRODUCE, and a trailer with a SendAttempt for each record. */
   public static final int PRODUCE_ATTEMPTS = 232;
 
+  /** The body is a list of AttemptReport. */
+  public static final int REPORT_ATTEMPTS = 100;
+
+  /** The body is a list of AttemptRecall. */
+  public static final int RECALL_ATTEMPTS = 101;
+
+  /** The body is the i64 position through which unacknowledged half messages are rolled back. */
+  public static final int EXPIRE_HALF_MESSAGES = 102;
+
   /** The body is an ExchangeFiltersRequest. */
   public static final int CHANGE_FILTERS = 242;
 

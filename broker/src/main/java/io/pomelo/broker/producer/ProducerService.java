@@ -9,6 +9,7 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.inspection.KeyUsageTracker;
+import io.pomelo.broker.producer.attempt.AttemptHistory;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.space.BacklogQuotas;
 import io.pomelo.broker.retention.space.DiskUsage;
@@ -91,6 +92,7 @@ public final class ProducerService implements BrokerComponent {
   public ProducerService(
       BrokerContext context,
       SessionTable sessions,
+      AttemptHistory attempts,
       QueueTable queues,
       TimerService timers,
       TransactionService transactions,
@@ -109,7 +111,7 @@ public final class ProducerService implements BrokerComponent {
         new RecordRouter(
             context.recordIds(),
             new LayoutGuard(context),
-            sessions.getAttemptHistory(),
+            attempts,
             queues,
             timers,
             transactions,

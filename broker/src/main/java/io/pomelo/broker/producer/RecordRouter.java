@@ -3,6 +3,7 @@ package io.pomelo.broker.producer;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.inspection.KeyUsageTracker;
+import io.pomelo.broker.producer.attempt.AttemptHistory;
 import io.pomelo.broker.queue.OrderKey;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.space.BacklogQuotas;
@@ -86,6 +87,11 @@ final class RecordRouter {
   private static final Refusal ATTEMPT_EXPIRED =
       new Refusal(
           ErrorCode.TIMEOUT, "it arrived after its timeout, behind a later send of its client");
+  private static final Refusal ATTEMPT_OVERTAKEN =
+      new Refusal(ErrorCode.ATTEMPT_OVERTAKEN, "it arrived behind a later request of its client");
+  private static final Refusal ATTEMPT_RECALLED =
+      new Refusal(
+          ErrorCode.ATTEMPT_WITHDRAWN, "a later attempt with its id and content has been recalled");
 
   private final RecordIds recordIds;
   private final AttemptHistory history;
@@ -165,25 +171,36 @@ final class RecordRouter {
               attempt,
               MessageRecord.hasFlag(records, start, MessageRecord.FLAG_TRANSACTIONAL),
               timestampMs);
-      if (refusal == null && history.hasExpired(attempt, timestampMs)) {
-        refusal = ATTEMPT_EXPIRED;
+      if (refusal == null) {
+        refusal = checkAttempt(attempt, timestampMs);
       }
       if (stored != null) {
         rejections.add(stored.toRejection(firstRecordIndex));
       } else if (refusal == null) {
         long recordPosition = position + (start - records.readerIndex());
         acceptRecord(session, records, start, recordPosition);
-        history.addStoredAttempt(
-            attempt, recordPosition, MessageRecord.getDeliverAtMs(records, start), timestampMs);
+        history.addStoredAttempt(attempt, records, start, recordPosition, timestampMs);
         keyUsage.recordMessages(records, start, end);
       } else {
-        rejectKeys(session, records, start, end);
+        if (!refusal.errorCode().concernsOnlyItsAttempt()) {
+          rejectKeys(session, records, start, end);
+        }
         for (int i = firstRecordIndex; i < recordIndex; i++) {
           rejections.add(new Rejection(i, refusal.errorCode(), refusal.message()));
         }
       }
     }
     return new ProduceResponse(recordIds.toId(position), List.copyOf(rejections));
+  }
+
+  private @Nullable Refusal checkAttempt(SendAttempt attempt, long timestampMs) {
+    if (history.isRecalled(attempt)) {
+      return ATTEMPT_RECALLED;
+    }
+    if (!history.isOvertaken(attempt, timestampMs)) {
+      return null;
+    }
+    return attempt.isTracked() ? ATTEMPT_OVERTAKEN : ATTEMPT_EXPIRED;
   }
 
   private @Nullable Refusal checkRecord(

@@ -52,15 +52,12 @@ public final class SessionTable implements BrokerComponent {
 
   private final SessionIndex sessions = new SessionIndex();
 
-  private final AttemptHistory attempts;
-
   private long rejectionCount;
 
   public SessionTable(
       BrokerContext context, Checkpoint checkpoint, TransactionService transactions) {
     this.context = context;
     this.transactions = transactions;
-    attempts = new AttemptHistory(context.recordIds(), checkpoint, transactions);
     readSessions(checkpoint).forEach(sessions::addSession);
     sessions
         .listSessions()
@@ -94,12 +91,6 @@ public final class SessionTable implements BrokerComponent {
   @Override
   public void captureCheckpoint(CheckpointBuilder builder) {
     context.addSection(builder, SECTION, target -> Wire.writeList(target, sessions.listSessions()));
-    attempts.captureCheckpoint(builder);
-  }
-
-  /** Returns the history that relates the forwarded sends of different sessions. */
-  AttemptHistory getAttemptHistory() {
-    return attempts;
   }
 
   /**

@@ -20,6 +20,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.collections.LongHashSet;
 import org.slf4j.Logger;
@@ -60,6 +61,7 @@ final class CheckSender {
   private final OpenTransactions transactions;
   private final TransactionDescriber describer;
   private final CheckSchedule schedule;
+  private final LongPredicate isSuppressed;
   private final Map<String, ProducerGroup> groups = new HashMap<>();
 
   /** The groups for which each connection has credits. */
@@ -76,7 +78,12 @@ final class CheckSender {
   private long nextAlertNanos;
   private int readsInFlight;
 
-  CheckSender(Clock clock, OpenTransactions transactions, TransactionDescriber describer) {
+  CheckSender(
+      Clock clock,
+      OpenTransactions transactions,
+      TransactionDescriber describer,
+      LongPredicate isSuppressed) {
+    this.isSuppressed = isSuppressed;
     this.clock = clock;
     this.transactions = transactions;
     this.describer = describer;
@@ -213,6 +220,9 @@ final class CheckSender {
       } else if (transaction != NO_ROW && !mayCheck(connection.getPrincipal(), transaction)) {
         hasDeniedCheck = true;
         group.duePositions.addLong(transactions.getPosition(transaction));
+      } else if (transaction != NO_ROW
+          && isSuppressed.test(transactions.getPosition(transaction))) {
+        schedule.scheduleNextCheck(transaction, nowNanos, /* longOpen= */ false);
       } else if (transaction != NO_ROW) {
         transactions.setCheckCount(transaction, transactions.getCheckCount(transaction) + 1);
         schedule.scheduleNextCheck(transaction, nowNanos, getAgeMs(transaction) >= LONG_OPEN_MS);

@@ -41,6 +41,7 @@ import io.pomelo.storage.log.ReferenceChecksum;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,6 +76,7 @@ public final class TransactionService implements BrokerComponent {
   private @Nullable CheckSender checker;
   private @Nullable TimeoutScan timeoutScan;
   private boolean releaseProposed;
+  private LongPredicate isCheckSuppressed = _ -> false;
 
   public TransactionService(
       BrokerContext context,
@@ -206,6 +208,14 @@ public final class TransactionService implements BrokerComponent {
     }
   }
 
+  /**
+   * Postpones the checks of the transactions whose position passes {@code condition}. Call it
+   * before any leadership.
+   */
+  public void setCheckSuppression(LongPredicate condition) {
+    isCheckSuppressed = condition;
+  }
+
   /** Rolls back, during apply, the transaction at {@code position} if it is open. */
   public void rollBackTransaction(long position) {
     decideTransaction(position, false);
@@ -290,7 +300,7 @@ public final class TransactionService implements BrokerComponent {
 
   @Override
   public void onLeadershipGained() {
-    checker = new CheckSender(context.clock(), transactions, describer);
+    checker = new CheckSender(context.clock(), transactions, describer, isCheckSuppressed);
     timeoutScan = new TimeoutScan(context, queues, transactions, messages, ageCorrection);
     releaseProposed = false;
   }

@@ -16,32 +16,31 @@ import java.util.function.Function;
  * into one retried request per broker group. Batches form while earlier requests are unanswered.
  *
  * @param <T> the type of an item
+ * @param <R> the type of its result
  */
-public final class RequestBatcher<T> {
+public final class RequestBatcher<T, R> {
   private static final int MAX_REQUESTS_IN_FLIGHT = 2;
 
   /** An item's timeout is reported at most this late. */
   private static final Duration DEADLINE_TOLERANCE = Duration.ofMillis(100);
 
-  private record PendingItem<T>(T item, long deadlineNanos, Callback<ErrorCode> callback) {}
+  private record PendingItem<T, R>(T item, long deadlineNanos, Callback<R> callback) {}
 
   private final ClusterClient cluster;
   private final int maxItemCount;
-  private final Function<List<T>, Call<List<ErrorCode>>> callFactory;
+  private final Function<List<T>, Call<List<R>>> callFactory;
   private final Map<Integer, GroupQueue> queues = new HashMap<>();
 
   /** {@code callFactory} builds a call whose response has one result per item, in order. */
   public RequestBatcher(
-      ClusterClient cluster,
-      int maxItemCount,
-      Function<List<T>, Call<List<ErrorCode>>> callFactory) {
+      ClusterClient cluster, int maxItemCount, Function<List<T>, Call<List<R>>> callFactory) {
     this.cluster = cluster;
     this.maxItemCount = maxItemCount;
     this.callFactory = callFactory;
   }
 
   /** Sends {@code item} to the group of {@code recordId}. Any thread may call this. */
-  public CompletableFuture<ErrorCode> submitItem(MessageId recordId, T item) {
+  public CompletableFuture<R> submitItem(MessageId recordId, T item) {
     long deadlineNanos = getNowNanos() + cluster.getRequestTimeout().toNanos();
     return cluster.submitOperation(
         callback ->
@@ -59,7 +58,7 @@ public final class RequestBatcher<T> {
                         callback::onFailure)));
   }
 
-  private void enqueueItem(ClusterMetadata metadata, MessageId recordId, PendingItem<T> item) {
+  private void enqueueItem(ClusterMetadata metadata, MessageId recordId, PendingItem<T, R> item) {
     if (recordId.belongsTo(metadata)) {
       queues.computeIfAbsent(recordId.groupId(), GroupQueue::new).addItem(item);
     } else if (recordId.isOfCluster(metadata)) {
@@ -89,14 +88,14 @@ public final class RequestBatcher<T> {
 
   private final class GroupQueue {
     private final LeaderChannel leader;
-    private final ArrayDeque<PendingItem<T>> items = new ArrayDeque<>();
+    private final ArrayDeque<PendingItem<T, R>> items = new ArrayDeque<>();
     private int requestsInFlight;
 
     GroupQueue(int groupId) {
       leader = cluster.getGroupLeader(groupId);
     }
 
-    void addItem(PendingItem<T> item) {
+    void addItem(PendingItem<T, R> item) {
       if (items.isEmpty()) {
         leader.runWithNextRequest(this::sendRequests);
       }
@@ -105,7 +104,7 @@ public final class RequestBatcher<T> {
 
     private void sendRequests() {
       while (!items.isEmpty() && requestsInFlight < MAX_REQUESTS_IN_FLIGHT) {
-        List<PendingItem<T>> batch = new ArrayList<>();
+        List<PendingItem<T, R>> batch = new ArrayList<>();
         while (!items.isEmpty() && batch.size() < maxItemCount) {
           batch.add(items.remove());
         }
@@ -124,16 +123,16 @@ public final class RequestBatcher<T> {
    * A request lasts until the deadline of its last item, and earlier items time out meanwhile. With
    * the first item's deadline, every request after a long outage would time out in flight.
    */
-  private final class BatchRequest implements Callback<List<ErrorCode>> {
+  private final class BatchRequest implements Callback<List<R>> {
     private final GroupQueue queue;
-    private final List<PendingItem<T>> items;
+    private final List<PendingItem<T, R>> items;
     private final long deadlineNanos;
-    private final RetryingRequest<List<ErrorCode>> request;
+    private final RetryingRequest<List<R>> request;
 
     /** The items before this index have their outcome. */
     private int completedCount;
 
-    BatchRequest(GroupQueue queue, List<PendingItem<T>> items) {
+    BatchRequest(GroupQueue queue, List<PendingItem<T, R>> items) {
       this.queue = queue;
       this.items = items;
       deadlineNanos = items.get(items.size() - 1).deadlineNanos();
@@ -152,7 +151,7 @@ public final class RequestBatcher<T> {
     }
 
     @Override
-    public void onResponse(List<ErrorCode> results) {
+    public void onResponse(List<R> results) {
       if (results.size() != items.size()) {
         onFailure(
             new RequestException(
@@ -177,7 +176,7 @@ public final class RequestBatcher<T> {
 
     private void expireItems() {
       while (completedCount < items.size()) {
-        PendingItem<T> item = items.get(completedCount);
+        PendingItem<T, R> item = items.get(completedCount);
         if (deadlineNanos - item.deadlineNanos() <= DEADLINE_TOLERANCE.toNanos()) {
           return;
         }

@@ -60,23 +60,6 @@ public final class ClusterMessageAdmin implements MessageAdmin {
     this.requests = requests;
   }
 
-  /**
-   * Waits at most {@code timeout} for the controller's metadata of {@code topic}. The result then
-   * searches by the cached metadata, so that it needs only the broker groups.
-   */
-  public static CompletableFuture<ClusterMessageAdmin> createWithCachedMetadata(
-      ClusterClient cluster, String topic, Duration timeout) {
-    ClusterMessageAdmin messages =
-        new ClusterMessageAdmin(LeaderRequests.createWithCachedMetadata(cluster), "");
-    CompletableFuture<ClusterMessageAdmin> result = new CompletableFuture<>();
-    var unused =
-        new LeaderRequests(cluster)
-            .loadView(topic)
-            .whenComplete((view, failure) -> result.complete(messages));
-    cluster.getRuntime().schedule(timeout, () -> result.complete(messages));
-    return result;
-  }
-
   @Override
   public MessageDetails getMessage(String messageId) {
     return requests.runBlocking(() -> getMessageAsync(messageId));
@@ -100,20 +83,6 @@ public final class ClusterMessageAdmin implements MessageAdmin {
     return createSearch(query, EnumSet.allOf(Source.class), message -> true);
   }
 
-  /**
-   * Finds the messages of one topic that meet {@code condition}, which must imply one of the {@code
-   * recordSizes}. The query's key is an order key only, so the indexes exclude all other records.
-   */
-  public MessageSearch findMessagesBySize(
-      MessageQuery query, List<Integer> recordSizes, Predicate<MessageDetails> condition) {
-    return createSearch(
-        query,
-        EnumSet.allOf(Source.class),
-        request -> request.withRecordSizes(recordSizes),
-        /* includesLookupKeys= */ false,
-        condition);
-  }
-
   @Override
   public MessageSearch findTimers(MessageQuery query) {
     return createSearch(query, EnumSet.of(Source.TIMERS), message -> true);
@@ -125,7 +94,6 @@ public final class ClusterMessageAdmin implements MessageAdmin {
         query,
         EnumSet.of(Source.TIMERS),
         FindMessagesRequest::withoutCancelledTimers,
-        /* includesLookupKeys= */ true,
         message -> message.state() != MessageState.CANCELLED);
   }
 
@@ -243,22 +211,19 @@ public final class ClusterMessageAdmin implements MessageAdmin {
 
   MessageSearch createSearch(
       MessageQuery query, Set<Source> sources, Predicate<MessageDetails> condition) {
-    return createSearch(
-        query, sources, UnaryOperator.identity(), /* includesLookupKeys= */ true, condition);
+    return createSearch(query, sources, UnaryOperator.identity(), condition);
   }
 
   private MessageSearch createSearch(
       MessageQuery query,
       Set<Source> sources,
       UnaryOperator<FindMessagesRequest> requestEditor,
-      boolean includesLookupKeys,
       Predicate<MessageDetails> condition) {
     return new MergingSearch(
         requests,
         () ->
             (query.topic().isEmpty() ? requests.loadView() : requests.loadView(query.topic()))
-                .thenCompose(
-                    view -> createReaders(view, query, sources, requestEditor, includesLookupKeys)),
+                .thenCompose(view -> createReaders(view, query, sources, requestEditor)),
         condition.and(
             message -> query.key().isEmpty() || KeysProperty.hasKey(message, query.key())));
   }
@@ -308,8 +273,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
       MetadataLookup view,
       MessageQuery query,
       Set<Source> sources,
-      UnaryOperator<FindMessagesRequest> requestEditor,
-      boolean includesLookupKeys) {
+      UnaryOperator<FindMessagesRequest> requestEditor) {
     List<TopicMetadata> topics =
         query.topic().isEmpty()
             ? view.getMetadata().listTopics()
@@ -332,7 +296,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
     Function<Supplier<CompletableFuture<Boolean>>, CompletableFuture<MessageFilter>>
         filterSelector =
             sample ->
-                query.key().isEmpty() || !includesLookupKeys
+                query.key().isEmpty()
                     ? CompletableFuture.completedFuture(indexedFilter)
                     : sample.get().thenApply(isUsed -> isUsed ? scanFilter : indexedFilter);
     return LeaderRequests.flatMapEach(

@@ -58,7 +58,6 @@ public final class LeaderRequests {
 
   private final ClusterClient cluster;
   private final @Nullable UnreachableGroups outage;
-  private final boolean usesCachedMetadata;
 
   public LeaderRequests(ClusterClient cluster) {
     this(cluster, null);
@@ -66,19 +65,8 @@ public final class LeaderRequests {
 
   /** With an {@code outage}, reads omit unreachable groups instead of failing. */
   LeaderRequests(ClusterClient cluster, @Nullable UnreachableGroups outage) {
-    this(cluster, outage, /* usesCachedMetadata= */ false);
-  }
-
-  private LeaderRequests(
-      ClusterClient cluster, @Nullable UnreachableGroups outage, boolean usesCachedMetadata) {
     this.cluster = cluster;
     this.outage = outage;
-    this.usesCachedMetadata = usesCachedMetadata;
-  }
-
-  /** Returns requests that ask the controller only about topics that are not in the cache. */
-  static LeaderRequests createWithCachedMetadata(ClusterClient cluster) {
-    return new LeaderRequests(cluster, null, /* usesCachedMetadata= */ true);
   }
 
   /** Sends a read, whose result is {@code emptyResult} if the group is omitted. */
@@ -117,7 +105,7 @@ public final class LeaderRequests {
         .<ClusterMetadata>submitOperation(
             callback -> {
               MetadataCache cache = cluster.getMetadataCache();
-              if (usesCachedMetadata || (outage != null && outage.includesController())) {
+              if (outage != null && outage.includesController()) {
                 cache.loadTopics(List.of(topics), cluster.getRequestTimeout(), callback);
               } else {
                 cache.loadLatest(List.of(topics), cluster.getRequestTimeout(), callback);

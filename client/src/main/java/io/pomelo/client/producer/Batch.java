@@ -171,11 +171,9 @@ final class Batch {
         if (rejection.errorCode() == ErrorCode.ALREADY_STORED) {
           StoredAttempt stored = StoredAttempt.fromRejection(rejection);
           send.reportStored(
-              new StoredMessage(
-                  new MessageId(
-                      firstMessageId.clusterPrefix(), firstMessageId.groupId(), stored.recordId()),
-                  stored.deliverAtMs(),
-                  /* isRepeated= */ true));
+              new MessageId(
+                  firstMessageId.clusterPrefix(), firstMessageId.groupId(), stored.recordId()),
+              stored.deliverAtMs());
         } else {
           send.setFailure(
               new SendRefusedException(
@@ -184,7 +182,11 @@ final class Batch {
                       + send.getMessages().get(0).getTopic()
                       + "' was refused: "
                       + rejection.message()));
-          failedSends.add(send);
+          if (rejection.errorCode().concernsOnlyItsAttempt()) {
+            send.reportFailure();
+          } else {
+            failedSends.add(send);
+          }
         }
         rejectionIndex += messageCount; // A transaction is rejected whole.
       } else {

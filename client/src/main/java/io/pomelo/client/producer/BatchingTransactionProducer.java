@@ -4,10 +4,10 @@ import io.pomelo.client.Message;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.SendResult;
 import io.pomelo.client.Transaction;
-import io.pomelo.client.TransactionChecker;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.MessageId;
+import io.pomelo.client.transaction.AsyncChecker;
 import io.pomelo.client.transaction.CheckResponder;
 import io.pomelo.client.transaction.TransactionDecider;
 import java.util.Collections;
@@ -37,7 +37,7 @@ public final class BatchingTransactionProducer extends BatchingProducer
       ClusterClient cluster,
       ProducerOptions options,
       String producerGroup,
-      TransactionChecker checker,
+      AsyncChecker checker,
       IntPredicate isCheckedGroup) {
     CheckResponder responder =
         new CheckResponder(

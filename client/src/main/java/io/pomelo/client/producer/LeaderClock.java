@@ -6,6 +6,8 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.producer.ClockReading;
 import io.pomelo.protocol.producer.LeaderTime;
 import io.pomelo.protocol.producer.SendAttempt;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -27,12 +29,16 @@ record LeaderClock(int nodeId, ClockReading reading, long receivedAtNanos) {
 
   /** Returns a form of the PRODUCE call that the leader refuses once {@code batch} has expired. */
   <T> Call<T> addDeadline(Call<T> produce, Batch batch) {
-
     LeaderTime time = reading.time();
+    List<SendAttempt> attempts = new ArrayList<>();
+    batch
+        .getSends()
+        .forEach(send -> attempts.add(send.prepareAttempt(reading.groupFormatVersion())));
     boolean hasAttempts =
-        batch.getSends().stream()
-            .map(PendingSend::getAttempt)
-            .anyMatch(attempt -> attempt.callId() != null || attempt.timing() != null);
+        attempts.stream()
+            .anyMatch(
+                attempt ->
+                    attempt.callId() != null || attempt.timing() != null || attempt.isTracked());
     LeaderTime deadline =
         new LeaderTime(
             time.clockId(),
@@ -43,8 +49,7 @@ record LeaderClock(int nodeId, ClockReading reading, long receivedAtNanos) {
           deadline.encode(target);
           produce.body().encode(target);
           if (hasAttempts) {
-            SendAttempt.writeTrailer(
-                target, batch.getSends().stream().map(PendingSend::getAttempt).toList());
+            SendAttempt.writeTrailer(target, attempts);
           }
         },
         produce.decoder());

@@ -9,6 +9,7 @@ import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.producer.SendAttempt;
@@ -41,6 +42,9 @@ final class PendingSend extends ClientFuture<SendResult> {
 
   /** Null unless a node forwards the send. */
   private @Nullable SendDeadline forwardingDeadline;
+
+  /** Whether any transmission has had a tracked attempt. */
+  private boolean isTracked;
 
   /** Set before the future fails, while the key's later sends are being removed. */
   private @Nullable PomeloException failure;
@@ -86,6 +90,14 @@ final class PendingSend extends ClientFuture<SendResult> {
 
   SendAttempt getAttempt() {
     return forwardingDeadline == null ? SendAttempt.ANONYMOUS : forwardingDeadline.attempt();
+  }
+
+  /** Returns the attempt in the form that a group of {@code formatVersion} can apply. */
+  SendAttempt prepareAttempt(int formatVersion) {
+    SendAttempt attempt =
+        formatVersion >= FormatVersion.V4 ? getAttempt() : getAttempt().toUntracked();
+    isTracked |= attempt.isTracked();
+    return attempt;
   }
 
   static boolean hasAbandonedSend(List<PendingSend> sends) {
@@ -139,11 +151,11 @@ final class PendingSend extends ClientFuture<SendResult> {
   }
 
   void reportStored(MessageId firstMessageId) {
-    reportStored(new StoredMessage(firstMessageId, getDeliverAtMs(0)));
+    reportStored(firstMessageId, getDeliverAtMs(0));
   }
 
-  void reportStored(StoredMessage firstMessage) {
-    complete(firstMessage);
+  void reportStored(MessageId firstMessageId, long deliverAtMs) {
+    complete(new StoredMessage(firstMessageId, deliverAtMs, isTracked));
     finishReport();
   }
 
@@ -153,7 +165,7 @@ final class PendingSend extends ClientFuture<SendResult> {
     StoredMessage first = (StoredMessage) firstResult;
     MessageId id = first.id();
     for (int i = 0; i < messages.size(); i++) {
-      results.add(new StoredMessage(id, getDeliverAtMs(i), first.isRepeated()));
+      results.add(new StoredMessage(id, getDeliverAtMs(i), first.isTracked()));
       id = id.addOffset(messages.get(i).getContent().getRecordSize());
     }
     return results;

@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * hyphens. The broker cancels without reading the timer, so only the checksum keeps an altered
  * handle from being reported as cancelled while its timer fires.
  *
- * @param isRepeated whether another attempt with the send's call id has stored the message
+ * @param isTracked whether the broker group expects the reports of the attempt that a node has
+ *     forwarded
  */
-public record StoredMessage(MessageId id, long deliverAtMs, boolean isRepeated)
+public record StoredMessage(MessageId id, long deliverAtMs, boolean isTracked)
     implements SendResult {
   private static final Pattern TIMER_HANDLE = Pattern.compile("(.+)-(\\d{1,18})-\\p{XDigit}{8}");
 
@@ -30,7 +31,7 @@ public record StoredMessage(MessageId id, long deliverAtMs, boolean isRepeated)
    * Returns the message that {@code timerHandle} names, or null if the handle is malformed or
    * altered.
    */
-  static @Nullable StoredMessage tryParseTimerHandle(String timerHandle) {
+  public static @Nullable StoredMessage tryParseTimerHandle(String timerHandle) {
     Matcher matcher = TIMER_HANDLE.matcher(timerHandle.strip());
     MessageId id = matcher.matches() ? MessageId.tryParse(matcher.group(1)) : null;
     if (id == null) {

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Cancels delayed messages, in batches. Thread-safe. */
 public final class TimerCanceller {
-  private final RequestBatcher<Timer> batcher;
+  private final RequestBatcher<Timer, ErrorCode> batcher;
 
   TimerCanceller(ClusterClient cluster) {
     this(cluster, NamePatterns.ALL);

@@ -2,7 +2,6 @@ package io.pomelo.client.transaction;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.client.OpenTransaction;
-import io.pomelo.client.TransactionChecker;
 import io.pomelo.client.TransactionConflictException;
 import io.pomelo.client.TransactionState;
 import io.pomelo.client.cluster.Callback;
@@ -20,10 +19,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers the checks of one producer group. Each check has its own thread while it runs, so a slow
- * or failing one delays only its transaction. All other state belongs to the event loop.
+ * Answers the checks of one producer group. A slow or failing check delays only its transaction.
+ * All state belongs to the event loop.
  */
 public final class CheckResponder implements NodeListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckResponder.class);
@@ -46,7 +41,7 @@ public final class CheckResponder implements NodeListener {
   private final ClusterClient cluster;
   private final ClientRuntime runtime;
   private final String producerGroup;
-  private final TransactionChecker checker;
+  private final AsyncChecker checker;
   private final TransactionDecider decider;
   private final int concurrency;
   private final IntPredicate isCheckedGroup;
@@ -60,7 +55,7 @@ public final class CheckResponder implements NodeListener {
   public CheckResponder(
       ClusterClient cluster,
       String producerGroup,
-      TransactionChecker checker,
+      AsyncChecker checker,
       int concurrency,
       IntPredicate isCheckedGroup) {
     this.cluster = cluster;
@@ -163,26 +158,10 @@ public final class CheckResponder implements NodeListener {
       Check check = queuedChecks.remove();
       runningCount++;
       var unused =
-          submitCheck(check)
+          checker
+              .startCheck(check.transaction())
               .whenComplete(
                   (state, failure) -> runtime.execute(() -> finishCheck(check, state, failure)));
-    }
-  }
-
-  private CompletableFuture<TransactionState> submitCheck(Check check) {
-    try {
-      return CompletableFuture.supplyAsync(() -> callChecker(check), runtime.getBlockingExecutor());
-    } catch (RejectedExecutionException | OutOfMemoryError e) {
-      return CompletableFuture.failedFuture(new CompletionException(e));
-    }
-  }
-
-  private TransactionState callChecker(Check check) {
-    try {
-      return Objects.requireNonNull(
-          checker.checkTransaction(check.transaction()), "the checker returned null");
-    } catch (Exception e) {
-      throw new CompletionException(e);
     }
   }
 

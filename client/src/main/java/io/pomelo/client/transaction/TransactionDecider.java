@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Commits and rolls back transactions, in batches. Thread-safe. */
 public final class TransactionDecider {
-  private final RequestBatcher<Decision> batcher;
+  private final RequestBatcher<Decision, ErrorCode> batcher;
 
   public TransactionDecider(ClusterClient cluster) {
     this(cluster, NamePatterns.ALL);

@@ -129,6 +129,12 @@ public final class Gateway {
     return getRuntime().getClock().getMonotonicNanos();
   }
 
+  public CompletableFuture<Boolean> waitFor(Duration delay) {
+    CompletableFuture<Boolean> end = new CompletableFuture<>();
+    getRuntime().schedule(delay, () -> end.complete(true));
+    return end;
+  }
+
   /** Returns the id of the record at {@code position} in this group's log. */
   public MessageId getMessageId(long position) {
     return getMessageId(groupId, position);

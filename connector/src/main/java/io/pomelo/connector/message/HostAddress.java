@@ -58,11 +58,6 @@ public final class HostAddress {
     return bytes.length == IPV6_SIZE;
   }
 
-  /** Returns how much longer {@link #formatHex} is for an address of the other IP version. */
-  int getHexLengthDifference() {
-    return 2 * (isIpv6() ? IPV4_SIZE - IPV6_SIZE : IPV6_SIZE - IPV4_SIZE);
-  }
-
   int getSize() {
     return bytes.length;
   }

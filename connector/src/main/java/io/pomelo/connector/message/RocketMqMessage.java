@@ -201,12 +201,6 @@ public final class RocketMqMessage {
         : builder.deliverAt(Instant.ofEpochMilli(dueTimeMs));
   }
 
-  /** Returns the size of the native record, and its size if sent over the other IP version. */
-  public List<Integer> computeRecordSizes(String topic) {
-    int size = toBuilder(topic, MessageRecord.NOT_DELAYED).build().getContent().getRecordSize();
-    return List.of(size, size + envelope.bornHost().getHexLengthDifference());
-  }
-
   public byte[] getBody() {
     return body;
   }

@@ -1,9 +1,9 @@
 package io.pomelo.connector.producer;
 
 import io.pomelo.client.OpenTransaction;
-import io.pomelo.client.TransactionChecker;
 import io.pomelo.client.TransactionState;
 import io.pomelo.client.cluster.MessageId;
+import io.pomelo.client.transaction.AsyncChecker;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
@@ -13,17 +13,15 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Passes the leaders' transaction checks on to RocketMQ clients, once a message's immunity has
  * ended.
  */
-public final class CheckRelay implements TransactionChecker {
+public final class CheckRelay implements AsyncChecker {
   /** RocketMQ's minimum age of a checked transaction, on which applications may rely. */
   private static final long DEFAULT_IMMUNITY_MS = 6000;
 
@@ -41,36 +39,38 @@ public final class CheckRelay implements TransactionChecker {
   private final Map<String, CompletableFuture<Boolean>> answersByTransactionId = new HashMap<>();
 
   /** {@code reader} runs on the event loop, and finds nothing for a decided transaction. */
-  public CheckRelay(
+  CheckRelay(
       Gateway gateway, Function<OpenTransaction, CompletableFuture<Optional<HalfMessage>>> reader) {
     this.gateway = gateway;
     this.reader = reader;
   }
 
   /** Frees the slot of the transaction's check, if one is outstanding. */
-  public void recordAnswer(MessageId transactionId) {
+  void recordAnswer(MessageId transactionId) {
     CompletableFuture<Boolean> answer = answersByTransactionId.get(transactionId.toString());
     if (answer != null) {
       answer.complete(true);
     }
   }
 
-  /** Runs on a virtual thread. The client's answer is a request of its own, which decides. */
+  /** The client's answer is a request of its own, which decides. */
   @Override
-  public TransactionState checkTransaction(OpenTransaction check)
-      throws InterruptedException, ExecutionException {
+  public CompletableFuture<TransactionState> startCheck(OpenTransaction check) {
     boolean mayRestartImmunity =
         check.checkCount() <= MAX_CHECKS_BEFORE_RETRY
-            && callOnEventLoop(() -> CompletableFuture.completedFuture(gateway.getWallTimeMs()))
-                    - check.preparedAtMs()
+            && gateway.getWallTimeMs() - check.preparedAtMs()
                 <= SendAttempt.MAX_SHARED_TRANSACTION_AGE_MS;
-    long remainingMs = callOnEventLoop(() -> checkUnlessImmune(check, false));
-    // A longer immunity is left to a later check.
-    if (!mayRestartImmunity && remainingMs > 0 && remainingMs <= DEFAULT_IMMUNITY_MS) {
-      Thread.sleep(remainingMs);
-      callOnEventLoop(() -> checkUnlessImmune(check, true));
-    }
-    return TransactionState.UNKNOWN;
+    return CompletableFuture.completedFuture(check)
+        .thenCompose(_ -> checkUnlessImmune(check, false))
+        .thenCompose(
+            remainingMs ->
+                // A longer immunity is left to a later check.
+                !mayRestartImmunity && remainingMs > 0 && remainingMs <= DEFAULT_IMMUNITY_MS
+                    ? gateway
+                        .waitFor(Duration.ofMillis(remainingMs))
+                        .thenCompose(_ -> checkUnlessImmune(check, true))
+                    : CompletableFuture.completedFuture(0L))
+        .thenApply(_ -> TransactionState.UNKNOWN);
   }
 
   /**
@@ -95,13 +95,6 @@ public final class CheckRelay implements TransactionChecker {
                   ? awaitAnswer(check.transactionId()).thenApply(_ -> 0L)
                   : CompletableFuture.completedFuture(0L);
             });
-  }
-
-  private <T> T callOnEventLoop(Supplier<CompletableFuture<T>> operation)
-      throws InterruptedException, ExecutionException {
-    return CompletableFuture.completedFuture(operation)
-        .thenComposeAsync(Supplier::get, gateway.getRuntime())
-        .get();
   }
 
   private static long getImmunityMs(RocketMqMessage message) {

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.producer.AttemptIdentity;
+import io.pomelo.protocol.record.MessageRecord;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -11,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the hashes by which all nodes recognize a send call or a client. */
 public final class Fingerprints {
@@ -33,6 +37,32 @@ public final class Fingerprints {
               }
             });
     return computeHash(fields, message.getBody());
+  }
+
+  /**
+   * Returns null unless the message is a timer. The fingerprint omits the properties, since a
+   * tracing hook can change them for each attempt, and one that matches too much only causes doubt.
+   *
+   * @param senderFields name the sending process, and do not depend on its connection
+   */
+  static @Nullable AttemptIdentity identifyTimer(
+      String topic,
+      RocketMqMessage message,
+      long dueTimeMs,
+      int requestId,
+      String... senderFields) {
+    if (dueTimeMs == MessageRecord.NOT_DELAYED || message.isTransactional()) {
+      return null;
+    }
+    String sender = String.join("\n", senderFields);
+    List<String> fields =
+        List.of(
+            sender,
+            topic,
+            message.getProperty(MessageProperties.UNIQUE_KEY),
+            message.getProperty(MessageProperties.SHARDING_KEY));
+    return new AttemptIdentity(
+        computeHash(fields, message.getBody()), KeyHash.hashKey(sender.getBytes(UTF_8)), requestId);
   }
 
   public static long hashFields(String... fields) {

@@ -16,12 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ageMs the time from the key's generation to the born time of the present attempt
  */
-public record UniqueKey(String processId, long ageMs) {
+record UniqueKey(String processId, long ageMs) {
   /** An older key does not stem from the present call. */
-  public static final long MAX_CALL_DURATION_MS = 30_000;
-
-  /** Covers four attempts that each last until their deadline, and the start of a fifth. */
-  public static final long ASSUMED_CALL_AGE_MS = 4L * SendAge.ATTEMPT_TIMEOUT_MS;
+  static final long MAX_CALL_DURATION_MS = 30_000;
 
   /** A first attempt reads its clock twice, which can advance by a millisecond in between. */
   private static final long MIN_REPEATED_AGE_MS = 2;
@@ -34,13 +31,13 @@ public record UniqueKey(String processId, long ageMs) {
   private static final int TIME_LENGTH = 8;
   private static final int COUNTER_LENGTH = 4;
 
-  public static @Nullable UniqueKey tryParse(RocketMqMessage message) {
+  static @Nullable UniqueKey tryParse(RocketMqMessage message) {
     return tryParse(
         message.getProperty(MessageProperties.UNIQUE_KEY), message.getEnvelope().bornAtMs());
   }
 
   /** Returns null if {@code text} has another layout. */
-  public static @Nullable UniqueKey tryParse(String text, long bornAtMs) {
+  static @Nullable UniqueKey tryParse(String text, long bornAtMs) {
     if ((text.length() != IPV4_LENGTH && text.length() != IPV6_LENGTH)
         || !text.chars().allMatch(HexFormat::isHexDigit)
         || bornAtMs <= SendAge.NO_BORN_TIME) {
@@ -53,22 +50,11 @@ public record UniqueKey(String processId, long ageMs) {
   }
 
   /**
-   * Returns how long before an attempt with {@code keyAgeMs} its call may have begun, or 0 for a
-   * first attempt.
+   * Returns whether an earlier attempt can have had the key. One that the application has assigned
+   * shows no age.
    */
-  public static long estimateCallAgeMs(long keyAgeMs) {
-    if (keyAgeMs < MIN_REPEATED_AGE_MS) {
-      return 0;
-    }
-    return keyAgeMs <= MAX_CALL_DURATION_MS ? keyAgeMs : ASSUMED_CALL_AGE_MS;
-  }
-
-  /** A key that the application has assigned counts as generated at the epoch. */
-  public static long computeAgeMs(String text, long bornAtMs) {
+  static boolean isOlderThanAttempt(String text, long bornAtMs) {
     UniqueKey key = tryParse(text, bornAtMs);
-    if (key != null) {
-      return key.ageMs();
-    }
-    return text.isEmpty() ? 0 : bornAtMs;
+    return key == null ? !text.isEmpty() : key.ageMs() >= MIN_REPEATED_AGE_MS;
   }
 }

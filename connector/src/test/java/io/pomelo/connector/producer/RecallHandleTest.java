@@ -1,83 +1,46 @@
 package io.pomelo.connector.producer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.buffer.ByteBuf;
-import io.pomelo.client.CancelResult;
-import io.pomelo.client.Producer;
-import io.pomelo.client.cluster.ClusterClient;
-import io.pomelo.client.runtime.ManualRuntime;
-import io.pomelo.client.runtime.ServerAddress;
-import io.pomelo.connector.cluster.Gateway;
-import io.pomelo.connector.message.HostAddress;
-import io.pomelo.protocol.frame.ClientConnection;
-import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.frame.Request;
-import io.pomelo.protocol.frame.RequestHandler;
-import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.GetMetadataRequest;
-import io.pomelo.protocol.metadata.HashRange;
-import io.pomelo.protocol.metadata.MetadataUpdateCache;
-import io.pomelo.protocol.metadata.NodeMetadata;
-import io.pomelo.protocol.metadata.QueueRange;
-import io.pomelo.protocol.metadata.TopicConfig;
-import io.pomelo.protocol.security.Principal;
-import java.lang.reflect.Proxy;
-import java.time.Duration;
-import java.util.ArrayList;
+import io.pomelo.protocol.producer.AcknowledgedAttempt;
+import io.pomelo.protocol.producer.AttemptIdentity;
+import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecallHandleTest {
-  private static final String ADDRESS = "node-0:7400";
+  private static final AcknowledgedAttempt ATTEMPT =
+      new AcknowledgedAttempt(new AttemptIdentity(new UUID(1, -2), -3, -4), 5, 6, -7);
 
-  private final ManualRuntime runtime = new ManualRuntime(1);
-  private final List<FrameType> requestTypes = new ArrayList<>();
-  private final ClusterMetadata metadata =
-      ClusterMetadata.createInitial(
-              new UUID(1, 1), List.of(new NodeMetadata(0, 0, ADDRESS, ADDRESS)), List.of(0))
-          .createTopic(
-              1, "timeouts", TopicConfig.DEFAULT, List.of(new QueueRange(0, 0, 1, HashRange.ALL)));
-
-  @Test
-  void searchForCopiesStartsWhileTheControllerIsSilent() {
-    runtime.addNode(ADDRESS, new NodeWithoutController());
-    ClusterClient cluster =
-        new ClusterClient(runtime, List.of(ServerAddress.parse(ADDRESS)), Duration.ofSeconds(10));
-    var loaded = new Gateway(cluster, 0, 0, HostAddress.UNKNOWN, () -> true).loadMetadata();
-    runtime.advanceMs(5000);
-    assertThat(loaded).isCompleted();
-    Producer producer =
-        (Producer)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {Producer.class},
-                (_, _, _) -> CompletableFuture.completedFuture(CancelResult.CANCELLED));
-    TimerCopies copies =
-        new TimerCopies(1000, 1001, 10, 10, new UUID(2, 2), "order-1", List.of(50, 60));
-
-    var _ =
-        new RecallHandle("timeouts", "group-0", "timer", "key", copies)
-            .cancelTimer("timeouts", Principal.NODE, cluster, producer);
-    runtime.advanceMs(500);
-
-    assertThat(requestTypes).contains(FrameType.FIND_MESSAGES);
+  @ParameterizedTest
+  @ValueSource(strings = {"", "7F000001", "key with spaces\n"})
+  void textFormKeepsEveryField(String uniqueKey) {
+    for (RecallHandle handle :
+        List.of(
+            new RecallHandle("timeouts", "group-0", "timer", uniqueKey, ATTEMPT, false),
+            new RecallHandle("timeouts", "group-0", "timer", uniqueKey, null, true),
+            new RecallHandle("timeouts", "group-0", "timer", uniqueKey, null, false))) {
+      assertThat(RecallHandle.parse(handle.formatText())).isEqualTo(handle);
+    }
   }
 
-  private final class NodeWithoutController implements RequestHandler {
-    @Override
-    public void handleRequest(Request request, ByteBuf body) {
-      requestTypes.add(request.type());
-      if (request.type() == FrameType.GET_METADATA) {
-        long knownVersion = GetMetadataRequest.decode(body).knownVersion();
-        request.sendResponse(
-            new MetadataUpdateCache().getUpdateFor(Principal.NODE, metadata, knownVersion, null));
-      }
-    }
+  @Test
+  void handleOfRelease030WithCopiesStaysUncertain() {
+    String text = "v1 timeouts group-0 timer key 1000:1:10:" + new UUID(2, 2) + ":6f:50:60:10";
 
-    @Override
-    public void onConnectionClosed(ClientConnection connection) {}
+    assertThat(RecallHandle.parse(Base64.getUrlEncoder().encodeToString(text.getBytes(UTF_8))))
+        .isEqualTo(new RecallHandle("timeouts", "group-0", "timer", "key", null, true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "not base64", "djEgdG9waWM="})
+  void inventedHandleIsRefused(String text) {
+    assertThatThrownBy(() -> RecallHandle.parse(text))
+        .hasMessageContaining("was not returned by a send");
   }
 }

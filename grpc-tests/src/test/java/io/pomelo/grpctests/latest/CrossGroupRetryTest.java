@@ -91,6 +91,10 @@ class CrossGroupRetryTest {
     assertThat(listCopies(timer)).as("timers of the recalled call").isEmpty();
   }
 
+  /**
+   * The client has received both acknowledgements, so the requests are those of one that has lost
+   * the first.
+   */
   @Test
   @ExpectedFailure(
       bug = "grpc-transaction-delivered-twice",

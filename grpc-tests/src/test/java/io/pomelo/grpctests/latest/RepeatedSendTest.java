@@ -7,18 +7,22 @@ import apache.rocketmq.v2.Code;
 import apache.rocketmq.v2.Encoding;
 import apache.rocketmq.v2.Message;
 import apache.rocketmq.v2.MessageType;
+import apache.rocketmq.v2.RecallMessageRequest;
 import apache.rocketmq.v2.Resource;
 import apache.rocketmq.v2.SendMessageRequest;
 import apache.rocketmq.v2.SendMessageResponse;
+import apache.rocketmq.v2.Status;
 import apache.rocketmq.v2.SystemProperties;
+import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.connector.producer.RecallHandle;
 import io.pomelo.grpctests.GrpcScenario;
 import io.pomelo.grpctests.StockClients;
 import io.pomelo.protocol.ExpectedFailure;
+import java.util.List;
 import java.util.UUID;
 import org.apache.rocketmq.client.apis.consumer.FilterExpression;
-import org.apache.rocketmq.client.java.message.MessageIdCodec;
 import org.apache.rocketmq.shaded.com.google.protobuf.ByteString;
 import org.apache.rocketmq.shaded.com.google.protobuf.Timestamp;
 import org.junit.jupiter.api.Test;
@@ -28,58 +32,74 @@ class RepeatedSendTest extends GrpcScenario {
   void attemptsThroughDifferentNodesStoreOneTimer() throws Exception {
     SendMessageRequest request = createTimerRequest("");
 
-    // The handle names the stored record, and the broker group of the node.
-    assertThat(sendUntilStored(1, request).getEntries(0).getRecallHandle())
-        .isEqualTo(sendUntilStored(2, request).getEntries(0).getRecallHandle());
+    RecallHandle first =
+        RecallHandle.parse(sendUntilStored(1, request).getEntries(0).getRecallHandle());
+    RecallHandle retry =
+        RecallHandle.parse(sendUntilStored(2, request).getEntries(0).getRecallHandle());
+
+    assertThat(listTimerHandles())
+        .containsExactly(first.timerHandle())
+        .containsExactly(retry.timerHandle());
   }
 
   @Test
   void equalMessagesOfTwoClientsAreBothStored() {
     SendMessageRequest request = createTimerRequest("");
 
-    assertThat(sendUntilStored(1, request, "first", "JAVA"))
-        .isNotEqualTo(sendUntilStored(1, request, "second", "JAVA"));
+    sendUntilStored(1, request, "first", "JAVA");
+    sendUntilStored(1, request, "second", "JAVA");
+
+    assertThat(listTimerHandles()).hasSize(2);
   }
 
   @Test
   void equalMessagesOfNodeJsWorkersWithOneClientIdAreBothStored() {
     SendMessageRequest request = createTimerRequest("");
 
-    assertThat(sendUntilStored(1, request, "worker", "HTTP"))
-        .isNotEqualTo(sendUntilStored(2, request, "worker", "HTTP"));
+    sendUntilStored(1, request, "worker", "HTTP");
+    sendUntilStored(2, request, "worker", "HTTP");
+
+    assertThat(listTimerHandles()).hasSize(2);
   }
 
   /** Its requests are those of two workers with one client id. */
   @Test
-  @ExpectedFailure(bug = "retried-stock-send-stored-twice", message = "receipt of the retry")
+  @ExpectedFailure(bug = "retried-stock-send-stored-twice", message = "timers of one call")
   void attemptsOfANodeJsProducerAreStoredOnce() {
     SendMessageRequest request = createTimerRequest("");
-    SendMessageResponse first = sendUntilStored(1, request, "worker", "HTTP");
+    sendUntilStored(1, request, "worker", "HTTP");
+    sendUntilStored(1, request, "worker", "HTTP");
 
-    assertThat(sendUntilStored(1, request, "worker", "HTTP"))
-        .as("receipt of the retry")
-        .isEqualTo(first);
+    assertThat(listTimerHandles()).as("timers of one call").hasSize(1);
   }
 
-  /** Another client id stores the retry separately, as another broker group would. */
+  /** The first connection closes before any probe, so its client may have repeated the send. */
   @Test
-  void recallCancelsTheEarlierAttemptOfATimerWithoutAKey() throws Exception {
-    SendMessageRequest.Builder request = createTimerRequest("").toBuilder();
-    SystemProperties.Builder system = request.getMessagesBuilder(0).getSystemPropertiesBuilder();
-    system.setMessageId(MessageIdCodec.getInstance().nextMessageId().toString());
-    long bornAtSeconds = System.currentTimeMillis() / 1000;
-    system.getBornTimestampBuilder().setSeconds(bornAtSeconds);
-    sendUntilStored(1, request.build(), clients.group + "-first", "JAVA");
-    system.getBornTimestampBuilder().setSeconds(bornAtSeconds + 5);
-    String handle = sendUntilStored(2, request.build()).getEntries(0).getRecallHandle();
+  void recallOfANodeJsRetryNamesTheTimerOfItsFirstAttempt() {
+    SendMessageRequest request = createTimerRequest("");
+    RecallHandle first =
+        RecallHandle.parse(
+            sendUntilStored(1, request, "worker", "HTTP").getEntries(0).getRecallHandle());
+    SendMessageResponse retry = sendUntilStored(2, request, "worker", "HTTP");
 
-    try (PomeloClient client =
-        PomeloClient.builder().servers(target.getCluster().getServers()).build()) {
-      var messages = client.newAdminClient().getMessages();
-      MessageQuery query = MessageQuery.ALL.withTopic(clients.topic);
-      assertThat(messages.findScheduledTimers(query).readPage(10)).hasSize(2);
-      clients.startProducer().recallMessage(clients.topic, handle);
-      assertThat(messages.findScheduledTimers(query).readPage(10)).isEmpty();
+    try (RawClient client = new RawClient(target.getEndpoint(2))) {
+      Status status = recallTimer(client, retry);
+      assertThat(status.getCode()).isEqualTo(Code.BAD_REQUEST);
+      assertThat(status.getMessage()).contains(first.timerHandle());
+    }
+    assertThat(listTimerHandles()).containsExactly(first.timerHandle());
+  }
+
+  @Test
+  void recallKeepsAnEqualTimerWhoseAcknowledgementHasArrived() {
+    SendMessageRequest request = createTimerRequest("");
+    try (RawClient client = new RawClient(target.getEndpoint(1))) {
+      client.useClientId("worker", "HTTP");
+      RecallHandle first =
+          RecallHandle.parse(client.sendUntilStored(request).getEntries(0).getRecallHandle());
+
+      assertThat(recallTimer(client, client.sendUntilStored(request)).getCode()).isEqualTo(Code.OK);
+      assertThat(listTimerHandles()).containsExactly(first.timerHandle());
     }
   }
 
@@ -141,6 +161,31 @@ class RepeatedSendTest extends GrpcScenario {
         clients.startSimpleConsumer(clients.group, stagingTopic, FilterExpression.SUB_ALL);
     assertThatThrownBy(() -> consumer.receive(1, StockClients.TIMEOUT))
         .hasMessageContaining("group '%s' belongs to namespace 'production'", clients.group);
+  }
+
+  private Status recallTimer(RawClient client, SendMessageResponse response) {
+    return client
+        .createBlockingStub()
+        .recallMessage(
+            RecallMessageRequest.newBuilder()
+                .setTopic(Resource.newBuilder().setName(clients.topic))
+                .setRecallHandle(response.getEntries(0).getRecallHandle())
+                .build())
+        .getStatus();
+  }
+
+  private List<String> listTimerHandles() {
+    try (PomeloClient client =
+        PomeloClient.builder().servers(target.getCluster().getServers()).build()) {
+      return client
+          .newAdminClient()
+          .getMessages()
+          .findScheduledTimers(MessageQuery.ALL.withTopic(clients.topic))
+          .readPage(10)
+          .stream()
+          .map(MessageDetails::timerHandle)
+          .toList();
+    }
   }
 
   private SendMessageRequest createTimerRequest(String namespace) {

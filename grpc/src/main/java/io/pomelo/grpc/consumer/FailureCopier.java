@@ -4,11 +4,11 @@ import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.consumer.origin.MessageOrigin;
-import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.client.consumer.origin.RocketMqCopies;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
+import io.pomelo.connector.producer.FailureCopies;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.record.MessageRecord;
 import java.util.Map;
@@ -53,8 +53,7 @@ final class FailureCopier {
         offer,
         topic,
         received ->
-            buildRetry(
-                offer, createCopy(offer, received, offer.getAttempt()), received, topic, delayMs));
+            buildRetry(offer, createCopy(offer, received, offer.getAttempt()), received, delayMs));
   }
 
   /** Moves a retry that no client of this node reads to another queue. That is no attempt. */
@@ -76,7 +75,7 @@ final class FailureCopier {
           int passCount = count.matches("\\d{1,9}") ? Integer.parseInt(count) : 0;
           properties.put(PASS_COUNT_PROPERTY, Integer.toString(passCount + 1));
           long delayMs = (long) (MIN_PASS_DELAY_MS * Math.pow(PASS_DELAY_FACTOR, passCount));
-          return buildRetry(offer, copy, received, topic, Math.min(delayMs, MAX_PASS_DELAY_MS));
+          return buildRetry(offer, copy, received, Math.min(delayMs, MAX_PASS_DELAY_MS));
         });
   }
 
@@ -86,17 +85,16 @@ final class FailureCopier {
         offer,
         topic,
         received ->
-            createCopy(offer, received, offer.getAttempt()).toBuilder(
-                    topic, MessageRecord.NOT_DELAYED)
-                .build());
+            FailureCopies.buildDeadLetter(
+                offer.getName().group(), createCopy(offer, received, offer.getAttempt())));
   }
 
   private CompletableFuture<?> storeCopy(
       Offer offer, String targetTopic, Function<ReceivedMessage, Message> copyFactory) {
-    return gateway
-        .createMissingTopic(targetTopic, 1)
-        .thenCompose(
-            _ -> offer.copyMessage(received -> producer.sendAsync(copyFactory.apply(received))))
+    return FailureCopies.storeCopy(
+            gateway,
+            targetTopic,
+            () -> offer.copyMessage(received -> producer.sendAsync(copyFactory.apply(received))))
         .whenComplete(
             (_, failure) -> {
               if (failure != null && gateway.getMonotonicNanos() - nextLogNanos >= 0) {
@@ -117,16 +115,8 @@ final class FailureCopier {
   }
 
   private Message buildRetry(
-      Offer offer,
-      RocketMqMessage copy,
-      ReceivedMessage received,
-      String targetTopic,
-      long delayMs) {
+      Offer offer, RocketMqMessage copy, ReceivedMessage received, long delayMs) {
     Map<String, String> properties = copy.getProperties();
-    OriginTopic originTopic = offer.getHandlerCall().findOriginTopic();
-    if (originTopic != null) {
-      properties.put(OriginTopic.PROPERTY, originTopic.formatProperty());
-    }
 
     properties.putAll(
         new MessageOrigin(
@@ -140,9 +130,10 @@ final class FailureCopier {
     if (properties.containsKey(RocketMqCopies.KEY)) {
       properties.put(MessageOrigin.KEY, properties.remove(RocketMqCopies.KEY));
     }
-    return copy.toBuilder(
-            targetTopic,
-            delayMs > 0 ? gateway.getWallTimeMs() + delayMs : MessageRecord.NOT_DELAYED)
-        .build();
+    return FailureCopies.buildRetry(
+        offer.getName().group(),
+        copy,
+        offer.getHandlerCall().findOriginTopic(),
+        delayMs > 0 ? gateway.getWallTimeMs() + delayMs : MessageRecord.NOT_DELAYED);
   }
 }

@@ -14,16 +14,16 @@ import io.pomelo.client.MessageDetails;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.SendResult;
+import io.pomelo.client.TransactionState;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.inspection.ClusterMessageAdmin;
-import io.pomelo.client.producer.BatchingTransactionProducer;
 import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.runtime.PeriodicTask;
-import io.pomelo.client.transaction.TransactionDecider;
 import io.pomelo.connector.cluster.ConcurrencyLimit;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.message.RocketMqMessage;
 import io.pomelo.connector.producer.CheckRelay;
+import io.pomelo.connector.producer.ProducerGroups;
 import io.pomelo.grpc.message.ProtobufMessages;
 import io.pomelo.grpc.producer.CheckStreamElection.Candidate;
 import io.pomelo.grpc.session.TelemetryService;
@@ -36,7 +36,6 @@ import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.inspection.MessageState;
-import io.pomelo.protocol.security.NamePatterns;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
 import java.time.Duration;
@@ -62,8 +61,6 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
 
   private final class TopicProducers {
     final String topic;
-    final BatchingTransactionProducer producer;
-    final TransactionDecider decider;
     final Set<GrpcCall<TelemetryCommand>> streams = new HashSet<>();
 
     /**
@@ -73,14 +70,7 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
 
     TopicProducers(String topic) {
       this.topic = topic;
-      producer =
-          BatchingTransactionProducer.start(
-              gateway.getCluster(),
-              options,
-              getProducerGroup(topic),
-              checks,
-              _ -> !listReceivers(0).isEmpty());
-      decider = createDecider(topic);
+      groups.joinGroup(getProducerGroup(topic), _ -> !listReceivers(0).isEmpty());
     }
 
     /**
@@ -103,9 +93,8 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
   }
 
   private final Gateway gateway;
-  private final ProducerOptions options;
   private final ClusterMessageAdmin messages;
-  private final CheckRelay checks;
+  private final ProducerGroups groups;
   private final PeriodicTask idleCheck;
   private final CheckStreamElection election;
 
@@ -118,9 +107,8 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
 
   public GrpcTransactionService(Gateway gateway, ProducerOptions options) {
     this.gateway = gateway;
-    this.options = options;
     messages = new ClusterMessageAdmin(gateway.getCluster());
-    checks = new CheckRelay(gateway, this::findHalfMessage);
+    groups = new ProducerGroups(gateway, options, this::findHalfMessage);
     idleCheck =
         new PeriodicTask(gateway.getRuntime(), IDLE_CHECK_INTERVAL, this::closeIdleProducers);
     election = new CheckStreamElection(gateway, this::listCandidates);
@@ -191,12 +179,8 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
           Code.TOO_MANY_REQUESTS,
           "the node already serves the producers of " + MAX_TOPICS + " topics");
     }
-    TopicProducers producers = getProducers(topic);
-    registerChecker(call, producers);
-    return producers
-        .producer
-        .prepareBefore(message, deadline)
-        .thenApply(transaction -> transaction.getSendResults().getFirst());
+    registerChecker(call, getProducers(topic));
+    return groups.prepareMessage(getProducerGroup(topic), message, deadline);
   }
 
   /** A client announces a topic that it was not started with only minutes later. */
@@ -228,17 +212,11 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
         .removeIf(
             producers -> {
               if (producers.streams.isEmpty()) {
-                var _ = producers.producer.closeAsync();
+                groups.leaveGroup(getProducerGroup(producers.topic));
               }
               return producers.streams.isEmpty();
             });
     return !producersByTopic.isEmpty();
-  }
-
-  /** Has the leader verify that a transaction belongs to the producers of {@code topic}. */
-  private TransactionDecider createDecider(String topic) {
-    return new TransactionDecider(
-        gateway.getCluster(), new NamePatterns(List.of(getProducerGroup(topic))));
   }
 
   private CompletableFuture<EndTransactionResponse> endTransaction(
@@ -258,14 +236,16 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
           Code.BAD_REQUEST,
           "resolution is " + request.getResolution() + ", not COMMIT or ROLLBACK");
     }
-    checks.recordAnswer(transactionId);
     TopicProducers producers = producersByTopic.get(topic);
     // A check contains the body, so a credential that may only decide gets none.
     if (producers != null && call.getPrincipal().isPermitted(Privilege.PRODUCE, topic)) {
       registerChecker(call, producers);
     }
-    return (producers == null ? createDecider(topic) : producers.decider)
-        .decideTransaction(transactionId, isCommit)
+    return groups
+        .relayDecision(
+            getProducerGroup(topic),
+            transactionId,
+            isCommit ? TransactionState.COMMITTED : TransactionState.ROLLED_BACK)
         .thenApply(_ -> EndTransactionResponse.newBuilder().setStatus(Statuses.OK).build());
   }
 

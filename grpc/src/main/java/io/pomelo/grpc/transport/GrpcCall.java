@@ -2,6 +2,7 @@ package io.pomelo.grpc.transport;
 
 import apache.rocketmq.v2.ChangeInvisibleDurationResponse;
 import apache.rocketmq.v2.Code;
+import apache.rocketmq.v2.MessagingServiceGrpc;
 import apache.rocketmq.v2.Resource;
 import apache.rocketmq.v2.Status;
 import com.google.protobuf.Message;
@@ -10,6 +11,7 @@ import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor.PrototypeMarshaller;
 import io.grpc.ServerCall;
+import io.pomelo.connector.producer.GrpcSender;
 import io.pomelo.protocol.security.Principal;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -99,9 +101,8 @@ public final class GrpcCall<R extends Message> {
     return Objects.requireNonNullElse(headers.get(LANGUAGE), "");
   }
 
-  /** The Node.js client 1.0.8 calls its language HTTP. */
   public boolean isFromNodeJs() {
-    return getLanguage().equals("HTTP") || getLanguage().equals("NODE_JS");
+    return GrpcSender.isNodeJs(getLanguage());
   }
 
   /** Returns the monotonic time of the call's arrival. */
@@ -193,7 +194,12 @@ public final class GrpcCall<R extends Message> {
   /** Ends the call with a response that has only a status, which is where clients expect errors. */
   @SuppressWarnings("unchecked") // A builder of R builds an R.
   public void failCall(Throwable failure) {
-    Status status = Statuses.convertFailure(failure);
+    boolean isSend =
+        call.getMethodDescriptor()
+            .getFullMethodName()
+            .equals(MessagingServiceGrpc.getSendMessageMethod().getFullMethodName());
+    Status status =
+        isSend ? Statuses.convertSendFailure(failure) : Statuses.convertFailure(failure);
     Message prototype =
         Objects.requireNonNull(
             ((PrototypeMarshaller<R>) call.getMethodDescriptor().getResponseMarshaller())

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.pomelo.connector.message.HostAddress;
 import io.pomelo.connector.producer.PauseDetector;
 import io.pomelo.connector.producer.SendAge;
+import io.pomelo.connector.producer.StockConnection;
 import io.pomelo.protocol.ByteBudget;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.security.ConnectionLogin;
@@ -13,10 +14,11 @@ import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One client's connection: its credential, its calls, and its share of the memory budgets. */
-public final class GrpcConnection {
+public final class GrpcConnection implements StockConnection {
   /** A connection that holds less than this is served even while a shared budget is exceeded. */
   private static final int RESERVED_BYTES = 64 << 10;
 
@@ -29,6 +31,7 @@ public final class GrpcConnection {
   private final Clock clock;
   private final PauseDetector pauses;
   private final PingProbe probe;
+  private final ResetCounter resets = new ResetCounter();
   private final SendAge sendAge;
   private final HostAddress remoteHost;
   private final ByteBudget requestBudget;
@@ -53,9 +56,26 @@ public final class GrpcConnection {
     this.responseBudget = responseBudget;
     sendAge = new SendAge(clock, pauses);
     probe = new PingProbe(channel, clock);
+    channel.pipeline().addLast(resets);
     remoteHost = HostAddress.of((InetSocketAddress) channel.remoteAddress());
   }
 
+  @Override
+  public void addCloseListener(Runnable listener) {
+    channel.closeFuture().addListener(_ -> listener.run());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> sendProbe() {
+    return probe.requestAnswer();
+  }
+
+  @Override
+  public long getCancellationCount() {
+    return resets.getResetCount();
+  }
+
+  @Override
   public boolean isOpen() {
     return channel.isOpen();
   }

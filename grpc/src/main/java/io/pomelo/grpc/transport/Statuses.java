@@ -2,6 +2,7 @@ package io.pomelo.grpc.transport;
 
 import apache.rocketmq.v2.Code;
 import apache.rocketmq.v2.Status;
+import io.pomelo.connector.producer.SendOutcome;
 import io.pomelo.connector.request.Failures;
 import io.pomelo.connector.request.RefusalException;
 import io.pomelo.protocol.ErrorCode;
@@ -48,6 +49,20 @@ public final class Statuses {
         yield createStatus(Code.INTERNAL_SERVER_ERROR, e.toString());
       }
     };
+  }
+
+  /**
+   * Never claims that a send is not stored if an earlier attempt can be; see {@link SendOutcome}.
+   * TOO_MANY_REQUESTS stays, since it makes clients back off.
+   */
+  public static Status convertSendFailure(Throwable failure) {
+    Status status = convertFailure(failure);
+    boolean isThrottled = status.getCode() == Code.TOO_MANY_REQUESTS;
+    return isThrottled || SendOutcome.classifyFailure(failure) == SendOutcome.ATTEMPT_REFUSED
+        ? createStatus(
+            isThrottled ? Code.TOO_MANY_REQUESTS : Code.PROXY_TIMEOUT,
+            SendOutcome.EARLIER_ATTEMPT_WARNING + status.getMessage())
+        : status;
   }
 
   /** Returns whether {@code failure} is a timeout of one of the node's requests to the cluster. */

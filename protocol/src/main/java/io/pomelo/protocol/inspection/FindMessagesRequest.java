@@ -137,20 +137,6 @@ public record FindMessagesRequest(
         recordSizes);
   }
 
-  public FindMessagesRequest withRecordSizes(List<Integer> newSizes) {
-    return new FindMessagesRequest(
-        source,
-        queueId,
-        filter,
-        cursor,
-        maxCount,
-        maxBodyBytes,
-        includesLateMessages,
-        omitsCancelledTimers,
-        consumerGroup,
-        newSizes);
-  }
-
   /** Checks the fields that a reference has, so that no other record must be read. */
   public boolean matchesReference(long position, int shortKeyHash, int size) {
     return filter.matchesReference(position, shortKeyHash)

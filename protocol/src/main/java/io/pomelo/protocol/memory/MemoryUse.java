@@ -16,7 +16,8 @@ public enum MemoryUse {
   ACKNOWLEDGED_RANGES(32, "the acknowledged ranges", "resolve blocked keys"),
   SESSIONS(32, "the producer sessions", "close producers"),
   TRANSACTIONS(16, "the open transactions", "decide transactions"),
-  WAITING_MESSAGES(16, "the messages behind open transactions", "decide transactions");
+  WAITING_MESSAGES(16, "the messages behind open transactions", "decide transactions"),
+  SEND_ATTEMPTS(16, "the attempts and recalls of RocketMQ clients' timers", "send fewer timers");
 
   /** The budget of a group that has not replicated one yet. It limits nothing. */
   public static final long UNKNOWN_BUDGET = Long.MAX_VALUE;

@@ -17,15 +17,43 @@ import org.jspecify.annotations.Nullable;
  * @param timing null unless the message must not be stored behind its client's later ones
  * @param hasGeneratedId whether the client library generates the message id for each call, so that
  *     no application can give two calls one {@code callId}
+ * @param identity null unless the message is a timer that its client can recall
  */
 public record SendAttempt(
-    @Nullable UUID callId, long bornAtMs, @Nullable Timing timing, boolean hasGeneratedId)
+    @Nullable UUID callId,
+    long bornAtMs,
+    @Nullable Timing timing,
+    boolean hasGeneratedId,
+    Tracking tracking,
+    @Nullable AttemptIdentity identity)
     implements Encodable {
   public static final SendAttempt ANONYMOUS = new SendAttempt(null, 0, null);
 
   private static final int NO_ID = 0;
   private static final int ASSIGNABLE_ID = 1;
   private static final int GENERATED_ID = 2;
+
+  // The first byte has the kind of id in its two lowest bits.
+  private static final int ID_KIND_MASK = 3;
+  private static final int TRACKING_SHIFT = 2;
+  private static final int TRACKING_MASK = 3;
+  private static final int HAS_IDENTITY = 16;
+
+  private static final List<Tracking> TRACKINGS = List.of(Tracking.values());
+
+  /**
+   * Whether the rules of format version 4 apply: the node reports the acknowledgement of a half
+   * message or a timer, and probes the client of an overtaken attempt. The ordinals are stored in
+   * the log.
+   */
+  public enum Tracking {
+    NONE,
+    TRACKED,
+    /**
+     * Like TRACKED, and the client has answered a probe after the attempt was refused as overtaken.
+     */
+    VERIFIED
+  }
 
   /**
    * A retry after more than the clients' default timeout opens a transaction of its own, because a
@@ -38,7 +66,38 @@ public record SendAttempt(
   }
 
   public SendAttempt(@Nullable UUID callId, long bornAtMs, @Nullable Timing timing) {
-    this(callId, bornAtMs, timing, false);
+    this(callId, bornAtMs, timing, false, Tracking.NONE, null);
+  }
+
+  public boolean isTracked() {
+    return tracking != Tracking.NONE;
+  }
+
+  /** Returns this attempt after its client has answered a probe, with {@code newTiming}. */
+  public SendAttempt toVerified(@Nullable Timing newTiming) {
+    return new SendAttempt(
+        callId, bornAtMs, newTiming, hasGeneratedId, Tracking.VERIFIED, identity);
+  }
+
+  /**
+   * Returns what a group of format version 3 can apply. It would give all attempts with an
+   * assignable call id one transaction, although they can belong to different calls.
+   */
+  public SendAttempt toUntracked() {
+    if (!isTracked()) {
+      return this;
+    }
+    Timing checkedTiming =
+        timing != null && tracking == Tracking.VERIFIED
+            ? new Timing(timing.clientId, timing.connectionId, timing.requestId, timing.timeoutMs)
+            : timing;
+    return new SendAttempt(
+        hasGeneratedId ? callId : null,
+        bornAtMs,
+        checkedTiming,
+        hasGeneratedId,
+        Tracking.NONE,
+        null);
   }
 
   /**
@@ -104,26 +163,37 @@ public record SendAttempt(
   }
 
   private static SendAttempt decode(ByteBuf source) {
-    int idKind = source.readUnsignedByte();
-    if (idKind > GENERATED_ID) {
-      throw Wire.newMalformedException("call id kind " + idKind + " is unknown");
+    int flags = source.readUnsignedByte();
+    int idKind = flags & ID_KIND_MASK;
+    int trackingIndex = flags >> TRACKING_SHIFT & TRACKING_MASK;
+    if (flags >= 2 * HAS_IDENTITY || idKind > GENERATED_ID || trackingIndex >= TRACKINGS.size()) {
+      throw Wire.newMalformedException("attempt flags " + flags + " are invalid");
     }
     return new SendAttempt(
         idKind != NO_ID ? new UUID(source.readLong(), source.readLong()) : null,
         source.readLong(),
         source.readBoolean() ? Timing.decode(source) : null,
-        idKind == GENERATED_ID);
+        idKind == GENERATED_ID,
+        TRACKINGS.get(trackingIndex),
+        (flags & HAS_IDENTITY) != 0 ? AttemptIdentity.decode(source) : null);
   }
 
   @Override
   public void encode(ByteBuf target) {
-    target.writeByte(callId == null ? NO_ID : hasGeneratedId ? GENERATED_ID : ASSIGNABLE_ID);
+    int idKind = callId == null ? NO_ID : hasGeneratedId ? GENERATED_ID : ASSIGNABLE_ID;
+    target.writeByte(
+        idKind
+            | TRACKINGS.indexOf(tracking) << TRACKING_SHIFT
+            | (identity == null ? 0 : HAS_IDENTITY));
     if (callId != null) {
       target.writeLong(callId.getMostSignificantBits()).writeLong(callId.getLeastSignificantBits());
     }
     target.writeLong(bornAtMs).writeBoolean(timing != null);
     if (timing != null) {
       timing.encode(target);
+    }
+    if (identity != null) {
+      identity.encode(target);
     }
   }
 }

@@ -92,6 +92,10 @@ final class RawClient implements AutoCloseable {
     responseBodiesByCode.put(code, body);
   }
 
+  void removeResponseBody(int code) {
+    responseBodiesByCode.remove(code);
+  }
+
   boolean isClosedByServer() throws IOException {
     return input.read() < 0;
   }

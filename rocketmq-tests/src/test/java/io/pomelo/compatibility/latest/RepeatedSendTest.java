@@ -1,13 +1,12 @@
 package io.pomelo.compatibility.latest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.TransactionState;
-import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.ClusterClient;
-import io.pomelo.client.inspection.ClusterMessageAdmin;
 import io.pomelo.client.producer.BatchingTransactionProducer;
 import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.producer.StoredMessage;
@@ -15,23 +14,21 @@ import io.pomelo.client.runtime.NettyRuntime;
 import io.pomelo.client.runtime.ServerAddress;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.compatibility.TestCluster;
+import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.message.Envelope;
 import io.pomelo.connector.message.HostAddress;
 import io.pomelo.connector.message.RocketMqMessage;
-import io.pomelo.connector.producer.Fingerprints;
 import io.pomelo.connector.producer.RecallHandle;
+import io.pomelo.connector.producer.RemotingSender;
+import io.pomelo.connector.producer.StockMessage;
 import io.pomelo.protocol.ExpectedFailure;
-import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.node.TimerSendQuery;
-import io.pomelo.protocol.node.TimerSendResponse;
-import io.pomelo.protocol.producer.SendAttempt;
-import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.security.Principal;
 import io.pomelo.rocketmq.remoting.ResponseCode;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageAccessor;
@@ -42,7 +39,6 @@ import org.apache.rocketmq.remoting.protocol.RequestCode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replays the attempts of a stock client whose connection breaks before an acknowledgement. */
@@ -60,9 +56,8 @@ class RepeatedSendTest extends Scenario {
       timer = createMessage("timer", SHARDING_KEY, "order 1");
       timer.setDeliverTimeMs(System.currentTimeMillis() + 600_000);
     }
-    awaitRetryRecognition(producer, 20_000);
     long bornAtMs = beginCall(timer);
-    storeUnacknowledgedTimer(timer, bornAtMs);
+    storeUnacknowledgedAttempt(timer, bornAtMs);
     RemotingCommand response =
         sendAttempt(SECOND_GROUP_NODE, createAttempt(timer, bornAtMs + 20_000));
     producer.recallMessage(topic, response.getExtFields().get("recallHandle"));
@@ -71,93 +66,126 @@ class RepeatedSendTest extends Scenario {
   }
 
   @Test
-  void recallReadsNoTimerOfAnotherSize() throws Exception {
-    assertThat(listRecallCandidates("", "", "longer body")).as("records that are read").hasSize(1);
-  }
-
-  @Test
-  void recallReadsNoTimerOfAnotherOrderKey() throws Exception {
-    assertThat(listRecallCandidates("order-1", "order-2", "other"))
-        .as("records that are read")
-        .hasSize(1);
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "remoting-recall-times-out-beside-burst",
-      message = "records that are read")
-  void recallWithoutAnOrderKeyReadsNoOtherTimerOfItsSize() throws Exception {
-    assertThat(listRecallCandidates("", "", "other")).as("records that are read").hasSize(1);
-  }
-
-  @Test
-  void recallKeepsTheTimerOfAnEarlierSendOfTheSameObject() throws Exception {
+  void recallKeepsTheTimersOfEarlierSendsOfTheSameObject() throws Exception {
     DefaultMQProducer producer = createTopic(1);
     Message timer = createMessage("timer", "TIMER_DELAY_SEC", 600);
-    long bornAtMs = beginCall(timer);
-    try (RawClient client = openClient(FIRST_GROUP_NODE)) {
-      sendAttempt(client, createAttempt(timer, bornAtMs));
-      RemotingCommand response = sendAttempt(client, createAttempt(timer, bornAtMs + 10));
-      producer.recallMessage(topic, response.getExtFields().get("recallHandle"));
-    }
+    producer.send(timer);
+    producer.send(timer);
 
-    assertThat(listScheduledTimers()).hasSize(1);
-  }
+    producer.recallMessage(topic, producer.send(timer).getRecallHandle());
 
-  @ParameterizedTest
-  @ValueSource(ints = {FIRST_GROUP_NODE, SECOND_GROUP_NODE})
-  void recallKeepsAnAcknowledgedTimerWhoseConnectionHasClosed(int nodeId) throws Exception {
-    recallAttemptAfterAcknowledgement(nodeId);
-
-    assertThat(listScheduledTimers()).hasSize(1);
+    assertThat(listScheduledTimers()).hasSize(2);
   }
 
   /**
    * The nodes get the same requests whether or not the first acknowledgement reaches the client.
    */
-  @Test
-  @ExpectedFailure(
-      bug = "history-recalled-timer-delivered",
-      message = "(?s).*timers of the recalled call.*")
-  void recallCancelsATimerWhoseAcknowledgementIsLostInTransit() throws Exception {
-    recallAttemptAfterAcknowledgement(SECOND_GROUP_NODE);
+  @ParameterizedTest
+  @ValueSource(ints = {FIRST_GROUP_NODE, SECOND_GROUP_NODE})
+  void recallKeepsAndNamesATimerWhoseAcknowledgementMayBeLost(int nodeId) throws Exception {
+    DefaultMQProducer producer = createTopic(1);
+    Message timer = createMessage("timer", "TIMER_DELAY_SEC", 600);
+    long bornAtMs = beginCall(timer);
+    String firstHandle =
+        sendAttempt(FIRST_GROUP_NODE, createAttempt(timer, bornAtMs))
+            .getExtFields()
+            .get("recallHandle");
+    String firstTimerHandle = RecallHandle.parse(firstHandle).timerHandle();
 
-    assertThat(listScheduledTimers()).as("timers of the recalled call").isEmpty();
+    assertThatThrownBy(
+            () -> sendAndRecallTimer(producer, nodeId, createAttempt(timer, bornAtMs + 10)))
+        .hasMessageContaining(firstTimerHandle);
+
+    assertThat(listScheduledTimers())
+        .extracting(MessageDetails::timerHandle)
+        .containsExactly(firstTimerHandle);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FIRST_GROUP_NODE, SECOND_GROUP_NODE})
+  void attemptThatArrivesAfterItsRecallIsNotStored(int nodeId) throws Exception {
+    DefaultMQProducer producer = createTopic(1);
+    Message timer = createMessage("timer", "TIMER_DELAY_SEC", 600);
+    long bornAtMs = beginCall(timer);
+    RemotingCommand delayedAttempt = createAttempt(timer, bornAtMs);
+    sendAndRecallTimer(producer, SECOND_GROUP_NODE, createAttempt(timer, bornAtMs + 10));
+
+    try (RawClient client = openClient(nodeId)) {
+      assertThat(client.invokeRequest(delayedAttempt).getCode())
+          .isEqualTo(ResponseCode.SYSTEM_ERROR);
+    }
+    assertThat(listScheduledTimers()).isEmpty();
+  }
+
+  @Test
+  void recallFindsItsCopyAmongTheOtherTimersOfAReusedObject() throws Exception {
+    DefaultMQProducer producer = createTopic(1);
+    Message timer = createMessage("timer");
+    timer.setDeliverTimeMs(System.currentTimeMillis() + 600_000);
+    long bornAtMs = beginCall(timer);
+    for (byte index = 0; index < 10; index++) {
+      timer.setBody(new byte[] {index});
+      storeUnacknowledgedAttempt(timer, bornAtMs + index);
+    }
+    // A tracing hook gives each attempt a span of its own.
+    timer.putUserProperty("traceparent", "retry");
+
+    sendAndRecallTimer(producer, SECOND_GROUP_NODE, createAttempt(timer, bornAtMs + 20));
+
+    assertThat(listScheduledTimers()).as("timers of the other calls").hasSize(9);
+  }
+
+  @Test
+  void onlyAcknowledgedAttemptsOfAHalfMessageStayOpen() throws Exception {
+    createTopic(1);
+    Message half = createMessage("half", "TRAN_MSG", true);
+    MessageAccessor.putProperty(half, "PGROUP", group);
+    long bornAtMs = beginCall(half);
+    RemotingCommand delayedAttempt = createAttempt(half, bornAtMs);
+    storeUnacknowledgedAttempt(half, bornAtMs + 10);
+
+    sendAttempt(SECOND_GROUP_NODE, delayedAttempt);
+    awaitAssertion(() -> assertThat(listCopies(half)).hasSize(1));
+
+    half.putUserProperty("__transactionId__", MessageClientIDSetter.getUniqID(half));
+    sendAttempt(FIRST_GROUP_NODE, createAttempt(half, bornAtMs + 20));
+    sendAttempt(FIRST_GROUP_NODE, createAttempt(half, bornAtMs + 30));
+    assertThat(listCopies(half)).hasSize(3);
+  }
+
+  @Test
+  void concurrentCallDoesNotSuspendTheOrderOfItsConnection() throws Exception {
+    createTopic(1);
+    Message message = createMessage("concurrent", SHARDING_KEY, "order-1");
+    long bornAtMs = beginCall(message);
+    RemotingCommand concurrentAttempt = createAttempt(message, bornAtMs);
+    RemotingCommand abandonedAttempt = createAttempt(message, bornAtMs + 10);
+    sendAttempt(SECOND_GROUP_NODE, createAttempt(message, bornAtMs + 500));
+
+    try (RawClient client = openClient(FIRST_GROUP_NODE)) {
+      sendAttempt(client, concurrentAttempt);
+      client.removeResponseBody(RequestCode.GET_CONSUMER_STATUS_FROM_CLIENT);
+      client.invokeRequest(abandonedAttempt);
+    }
+
+    assertThat(listMessages()).as("messages of the key").hasSize(2);
   }
 
   /** The attempts of an asynchronous send have one born time. */
   @Test
-  @ExpectedFailure(
-      bug = "history-recalled-timer-delivered",
-      message = "(?s).*timers of the recalled call.*")
   void recallCancelsTheTimerOfAnEarlierAsynchronousAttempt() throws Exception {
     DefaultMQProducer producer = createTopic(1);
     Message timer = createMessage("timer", "TIMER_DELAY_SEC", 600);
     long bornAtMs = beginCall(timer);
-    storeUnacknowledgedTimer(timer, bornAtMs);
+    storeUnacknowledgedAttempt(timer, bornAtMs);
     sendAndRecallTimer(producer, SECOND_GROUP_NODE, createAttempt(timer, bornAtMs));
 
     assertThat(listScheduledTimers()).as("timers of the recalled call").isEmpty();
   }
 
   @Test
-  void timerThatALaterHandleRecallsIsNotAcknowledged() throws Exception {
-    awaitRetryRecognition(createTopic(1), 10);
-    Message timer = createMessage("timer", "TIMER_DELAY_SEC", 600);
-    long bornAtMs = beginCall(timer);
-    RemotingCommand delayedCall = createAttempt(timer, bornAtMs);
-    RemotingCommand later = sendAttempt(SECOND_GROUP_NODE, createAttempt(timer, bornAtMs + 10));
-    assertThat(RecallHandle.parse(later.getExtFields().get("recallHandle")).copies()).isNotNull();
-
-    try (RawClient client = openClient(FIRST_GROUP_NODE)) {
-      assertThat(client.invokeRequest(delayedCall).getCode()).isEqualTo(ResponseCode.SYSTEM_ERROR);
-    }
-    assertThat(listScheduledTimers()).hasSize(1);
-  }
-
-  @Test
   void timersWithOneKeyAndDifferentContentAreBothAcknowledged() throws Exception {
-    awaitRetryRecognition(createTopic(1), 10);
+    createTopic(1);
     Message timer = createMessage("reminder", "TIMER_DELAY_SEC", 600);
     long bornAtMs = beginCall(timer);
     RemotingCommand delayedCall = createAttempt(timer, bornAtMs);
@@ -176,81 +204,22 @@ class RepeatedSendTest extends Scenario {
 
   /** A sendMsgTimeout above 10 s allows such a retry. */
   @Test
-  @ExpectedFailure(
-      bug = "remoting-recalled-forwarded-timer-delivered",
-      message = "(?s).*timers of the recalled call.*")
   void recallCancelsAMuchEarlierAttemptOfAnObjectWithAnOldKey() throws Exception {
     assertRecallOfAnOldKey(/* isKeyAssigned= */ false, /* retryDelayMs= */ 11_000);
   }
 
   private void assertRecallOfAnOldKey(boolean isKeyAssigned, long retryDelayMs) throws Exception {
     DefaultMQProducer producer = createTopic(1);
-    awaitRetryRecognition(producer, 10_000);
     Message timer = createMessage("timer");
     timer.setDeliverTimeMs(System.currentTimeMillis() + 600_000);
     long bornAtMs = beginCall(timer) + 60_000;
     if (isKeyAssigned) {
       MessageAccessor.putProperty(timer, "UNIQ_KEY", "order-1");
     }
-    announceAttempt(timer, bornAtMs);
-    storeUnacknowledgedTimer(timer, bornAtMs);
+    storeUnacknowledgedAttempt(timer, bornAtMs);
     sendAndRecallTimer(producer, SECOND_GROUP_NODE, createAttempt(timer, bornAtMs + retryDelayMs));
 
     assertThat(listScheduledTimers()).as("timers of the recalled call").isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"60000, KEYS", "10, MAX_OFFSET"})
-  void firstAttemptWithAnOldOrForwardedKeyNeedsNoSearch(long keyAgeMs, String property)
-      throws Exception {
-    awaitRetryRecognition(createTopic(1), 10_000);
-    Message timer = createMessage("timer", "TIMER_DELAY_SEC", 600);
-    MessageAccessor.putProperty(timer, property, "1");
-    RemotingCommand response =
-        sendAttempt(SECOND_GROUP_NODE, createAttempt(timer, beginCall(timer) + keyAgeMs));
-
-    assertThat(RecallHandle.parse(response.getExtFields().get("recallHandle")).copies()).isNull();
-  }
-
-  @Test
-  void recallFindsItsCopyAmongTheOtherTimersOfAReusedObject() throws Exception {
-    DefaultMQProducer producer = createTopic(1);
-    awaitRetryRecognition(producer, 100);
-    Message timer = createMessage("timer");
-    timer.setDeliverTimeMs(System.currentTimeMillis() + 600_000);
-    long bornAtMs = beginCall(timer);
-    var nativeProducer = addResource(openNativeClient().newProducer());
-    timer.putUserProperty(SHARDING_KEY, "order-1");
-    for (byte index = 0; index < 10; index++) {
-      timer.setBody(new byte[] {index});
-      nativeProducer.send(
-          convertMessage(timer, bornAtMs + index).toBuilder(topic, timer.getDeliverTimeMs())
-              .build());
-    }
-
-    sendAndRecallTimer(producer, SECOND_GROUP_NODE, createAttempt(timer, bornAtMs + 20));
-    assertThat(listScheduledTimers()).as("timers of the other calls").hasSize(9);
-
-    timer.setBody(new byte[] {10});
-    String handle =
-        sendAndRecallTimer(producer, SECOND_GROUP_NODE, createAttempt(timer, bornAtMs + 30));
-    assertThat(RecallHandle.parse(handle).copies()).as("copies of a further call").isNull();
-  }
-
-  /** No node has a report of the first call, as after a restart. Ages repeat after 900 s. */
-  @ParameterizedTest
-  @ValueSource(longs = {60_000, 905_000})
-  void recallKeepsTheTimerOfAMuchEarlierCallWithTheSameKey(long keyAgeMs) throws Exception {
-    DefaultMQProducer producer = createTopic(1);
-    awaitRetryRecognition(producer, 10_000);
-    Message timer = createMessage("timer");
-    timer.setDeliverTimeMs(System.currentTimeMillis() + 6_000_000);
-    long bornAtMs = beginCall(timer);
-    announceAttempt(timer, bornAtMs);
-    storeUnacknowledgedTimer(timer, bornAtMs);
-    sendAndRecallTimer(producer, SECOND_GROUP_NODE, createAttempt(timer, bornAtMs + keyAgeMs));
-
-    assertThat(listScheduledTimers()).as("timers of the first call").hasSize(1);
   }
 
   @ParameterizedTest
@@ -271,41 +240,22 @@ class RepeatedSendTest extends Scenario {
   }
 
   @Test
-  void attemptsOfAHalfMessageShareOneTransaction() throws Exception {
-    awaitRetryRecognition(createTopic(1), 10);
-    Message half = createMessage("half", "TRAN_MSG", true);
-    MessageAccessor.putProperty(half, "PGROUP", group);
-    long bornAtMs = beginCall(half);
-    RemotingCommand delayedAttempt = createAttempt(half, bornAtMs);
-    storeUnacknowledgedHalfMessage(half, bornAtMs + 10);
-    sendAttempt(SECOND_GROUP_NODE, delayedAttempt);
-    assertThat(listCopies(half)).hasSize(1);
-
-    half.putUserProperty("__transactionId__", MessageClientIDSetter.getUniqID(half));
-    sendAttempt(FIRST_GROUP_NODE, createAttempt(half, bornAtMs + 20));
-    sendAttempt(FIRST_GROUP_NODE, createAttempt(half, bornAtMs + 30));
-    assertThat(listCopies(half)).hasSize(3);
-  }
-
-  @Test
-  void attemptsShareOneTransactionDuringTheOutageOfAnotherGroup() throws Exception {
-    DefaultMQProducer producer = createTopic(1);
-    awaitRetryRecognition(producer, 10);
+  void attemptsLeaveOneTransactionDuringTheOutageOfAnotherGroup() throws Exception {
+    createTopic(1);
     Message half = createMessage("half", "TRAN_MSG", true);
     MessageAccessor.putProperty(half, "PGROUP", group);
     half.putUserProperty(SHARDING_KEY, findKeyOfFirstGroup());
     TestCluster.getCluster().killNodes(List.of(4, 5));
     try (RawClient client = openClient(FIRST_GROUP_NODE)) {
       long bornAtMs = beginCall(half);
-      storeUnacknowledgedHalfMessage(half, bornAtMs);
+      storeUnacknowledgedAttempt(half, bornAtMs);
       sendAttempt(client, createAttempt(half, bornAtMs + 10));
     } finally {
       TestCluster.getCluster().startNodes();
     }
     TestCluster.getCluster().awaitLeader(1);
-    awaitRetryRecognition(producer, 10);
 
-    assertThat(listCopies(half)).as("transactions of one call").hasSize(1);
+    awaitAssertion(() -> assertThat(listCopies(half)).as("transactions of one call").hasSize(1));
   }
 
   /** The close of the first attempt's connection is delayed as much as the attempt. */
@@ -355,7 +305,7 @@ class RepeatedSendTest extends Scenario {
 
   @Test
   void simultaneousCallsWithOneKeyHaveSeparateTransactions() throws Exception {
-    awaitRetryRecognition(createTopic(1), 10);
+    createTopic(1);
     Message half = createMessage("half", "TRAN_MSG", true);
     MessageAccessor.putProperty(half, "PGROUP", group);
     try (RawClient first = openClient(FIRST_GROUP_NODE);
@@ -380,7 +330,7 @@ class RepeatedSendTest extends Scenario {
     sendAttempt(SECOND_GROUP_NODE, createAttempt(next, bornAtMs + 3010));
 
     try (RawClient client = new RawClient(SECOND_GROUP_NODE)) {
-      // Codes 14 and 7401 would also claim that the call's first attempt is not stored.
+      // Code 14 would also claim that the call's first attempt is not stored.
       assertThat(client.invokeRequest(repeatedAttempt).getCode())
           .isIn(ResponseCode.SYSTEM_ERROR, ResponseCode.OUTCOME_UNKNOWN);
     }
@@ -522,7 +472,6 @@ class RepeatedSendTest extends Scenario {
   @Test
   void recallKeepsTheTimerOfALaterSendInTheSameMillisecond() throws Exception {
     DefaultMQProducer producer = createTopic(1);
-    awaitRetryRecognition(producer, 10);
     Message timer = createMessage("timer", "TIMER_DELAY_SEC", 600);
     long bornAtMs = beginCall(timer);
     RemotingCommand response = sendAttempt(FIRST_GROUP_NODE, createAttempt(timer, bornAtMs));
@@ -530,27 +479,6 @@ class RepeatedSendTest extends Scenario {
     producer.recallMessage(topic, response.getExtFields().get("recallHandle"));
 
     assertThat(listScheduledTimers()).as("timers of the second send").hasSize(1);
-  }
-
-  /** Returns what the recall of a retry reads, if another timer has the same due time. */
-  private List<MessageDetails> listRecallCandidates(
-      String orderKey, String otherOrderKey, String otherBody) throws Exception {
-    awaitRetryRecognition(createTopic(1), 10);
-    long dueTimeMs = System.currentTimeMillis() + 600_000;
-    Message other = createMessage(otherBody, SHARDING_KEY, otherOrderKey);
-    Message timer = createMessage("timer", SHARDING_KEY, orderKey);
-    for (Message message : List.of(other, timer)) {
-      message.setKeys("lookup-key");
-      message.setDeliverTimeMs(dueTimeMs);
-    }
-    sendAttempt(FIRST_GROUP_NODE, createAttempt(other, beginCall(other)));
-    RemotingCommand response =
-        sendAttempt(SECOND_GROUP_NODE, createAttempt(timer, beginCall(timer) + 10));
-    var messages = (ClusterMessageAdmin) openNativeClient().newAdminClient().getMessages();
-    return Objects.requireNonNull(
-            RecallHandle.parse(response.getExtFields().get("recallHandle")).copies())
-        .findCandidates(messages, topic, _ -> true)
-        .readPage(10);
   }
 
   /** Returns a batch of "order-1" and {@code secondKey}, and stores a later send of "order-1". */
@@ -591,28 +519,6 @@ class RepeatedSendTest extends Scenario {
     sendAttempt(FIRST_GROUP_NODE, createAttempt(half, bornAtMs));
   }
 
-  private void recallAttemptAfterAcknowledgement(int nodeId) throws Exception {
-    DefaultMQProducer producer = createTopic(1);
-    awaitRetryRecognition(producer, 10);
-    Message timer = createMessage("timer", "TIMER_DELAY_SEC", 600);
-    long bornAtMs = beginCall(timer);
-    sendAttempt(FIRST_GROUP_NODE, createAttempt(timer, bornAtMs));
-    sendAndRecallTimer(producer, nodeId, createAttempt(timer, bornAtMs + 10));
-  }
-
-  /** A node recognizes no retry of a call that seems to have begun before the node started. */
-  private void awaitRetryRecognition(DefaultMQProducer producer, long ageMs) {
-    awaitAssertion(
-        () -> {
-          Message probe = createMessage("probe", "TIMER_DELAY_SEC", 6000);
-          RemotingCommand attempt = createAttempt(probe, beginCall(probe) + ageMs);
-          // Its born time must not expire the attempts of the test's producer group.
-          attempt.addExtField("a", createName("probe"));
-          String handle = sendAndRecallTimer(producer, SECOND_GROUP_NODE, attempt);
-          assertThat(RecallHandle.parse(handle).copies()).isNotNull();
-        });
-  }
-
   private String sendAndRecallTimer(DefaultMQProducer producer, int nodeId, RemotingCommand attempt)
       throws Exception {
     String handle = sendAttempt(nodeId, attempt).getExtFields().get("recallHandle");
@@ -620,64 +526,42 @@ class RepeatedSendTest extends Scenario {
     return handle;
   }
 
-  /** Stores what an attempt leaves if its node dies before the acknowledgement. */
-  private void storeUnacknowledgedTimer(Message timer, long bornAtMs) {
-    long dueTimeMs = timer.getDeliverTimeMs() > 0 ? timer.getDeliverTimeMs() : bornAtMs + 600_000;
-    RocketMqMessage message = convertMessage(timer, bornAtMs);
-    addResource(openNativeClient().newProducer()).send(message.toBuilder(topic, dueTimeMs).build());
-    assertThat(listScheduledTimers()).hasSize(1);
-  }
-
-  /** Makes the calls of a node that forwards a timer with an old key. */
-  private void announceAttempt(Message timer, long bornAtMs) throws Exception {
-    long hash =
-        Fingerprints.hashMessage(topic, convertMessage(timer, bornAtMs)).getMostSignificantBits();
-    Call<TimerSendResponse> call =
-        new Call<>(
-            FrameType.CONFIRM_TIMER_SEND,
-            new TimerSendQuery(
-                TimerSendQuery.Kind.ANNOUNCE, List.of(new TimerSendQuery.Attempt(hash, 0, 0))),
-            TimerSendResponse::decode);
-    ServerAddress address =
+  /** Stores what an attempt leaves if its node dies before it reports the acknowledgement. */
+  private void storeUnacknowledgedAttempt(Message message, long bornAtMs) throws Exception {
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+    ServerAddress server =
         ServerAddress.parse(
             TestCluster.getCluster().getConfigs().getFirst().clientAddress().toString());
-    ClusterClient cluster = new ClusterClient(new NettyRuntime(), List.of(address), TIMEOUT);
-    try {
-      cluster
-          .<ClusterMetadata>submitOperation(
-              callback -> cluster.getMetadataCache().loadAny(TIMEOUT, callback))
-          .get();
-      for (int nodeId : TestCluster.getCluster().listNodeIds()) {
-        cluster
-            .<TimerSendResponse>submitOperation(
-                callback -> cluster.getConnections().sendRequest(nodeId, call, TIMEOUT, callback))
-            .get();
-      }
-    } finally {
-      cluster.closeAsync().get();
-    }
-  }
-
-  private void storeUnacknowledgedHalfMessage(Message half, long bornAtMs) throws Exception {
-    RocketMqMessage message = convertMessage(half, bornAtMs);
+    ClusterClient cluster = new ClusterClient(new NettyRuntime(), List.of(server), TIMEOUT);
+    addResource(() -> cluster.closeAsync().get());
+    RocketMqMessage content =
+        new RocketMqMessage(
+            new Envelope(bornAtMs, HostAddress.of(address), 0, 0),
+            message.getProperties(),
+            message.getBody());
+    StockMessage send =
+        new RemotingSender(
+                Principal.UNSECURED.getName(),
+                group,
+                address,
+                RemotingCommand.createNewRequestId(),
+                false)
+            .convertMessages(
+                new Gateway(cluster, 0, 0, HostAddress.UNKNOWN, () -> false),
+                topic,
+                -1,
+                List.of(content))
+            .getFirst();
     SendDeadline deadline =
-        new SendDeadline(
-            System.nanoTime() + TIMEOUT.toNanos(),
-            () -> false,
-            new SendAttempt(Fingerprints.hashMessage(topic, message), bornAtMs, null));
+        new SendDeadline(System.nanoTime() + TIMEOUT.toNanos(), () -> false, send.attempt());
     var producer =
-        addResource(
-            openNativeClient().newTransactionProducer(group, _ -> TransactionState.UNKNOWN));
-    ((BatchingTransactionProducer) producer)
-        .prepareBefore(message.toBuilder(topic, MessageRecord.NOT_DELAYED).build(), deadline)
+        (BatchingTransactionProducer)
+            addResource(
+                openNativeClient().newTransactionProducer(group, _ -> TransactionState.UNKNOWN));
+    (send.isTransactional()
+            ? producer.prepareBefore(send.message(), deadline)
+            : producer.sendBefore(send.message(), deadline))
         .get();
-  }
-
-  private static RocketMqMessage convertMessage(Message message, long bornAtMs) {
-    return new RocketMqMessage(
-        new Envelope(bornAtMs, HostAddress.UNKNOWN, 0, 0),
-        message.getProperties(),
-        message.getBody());
   }
 
   /** Returns the born time. The key names a process of its own, which other tests do not affect. */

@@ -6,13 +6,11 @@ import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.node.ClientHosts;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
-import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -28,12 +26,6 @@ public final class HostMonitor {
   private static final int FIRST_PROBE_POLL_COUNT = 2;
   private static final int FULL_PROBE_POLL_COUNT = 3;
   private static final int SILENT_POLL_COUNT = 5;
-
-  /** Every Java client answers this request, and logs nothing if it has no such group. */
-  private static final int GET_CONSUMER_STATUS_FROM_CLIENT = 221;
-
-  private static final Map<String, String> PROBE_FIELDS =
-      Map.of("topic", "%PROBE%", "group", "%PROBE%");
 
   private static final class Host {
     final Set<RemotingConnection> connections = new HashSet<>();
@@ -111,15 +103,6 @@ public final class HostMonitor {
   }
 
   private static void sendProbe(RemotingConnection connection) {
-    var _ = probeConnection(connection);
-  }
-
-  /** Returns whether the client answers, and has thus read all earlier responses. */
-  public static CompletableFuture<Boolean> probeConnection(RemotingConnection connection) {
-    return connection
-        .sendRequest(GET_CONSUMER_STATUS_FROM_CLIENT, PROBE_FIELDS)
-        .thenApply(
-            response ->
-                connection.isOpen() && response.code() != ResponseCode.SERVICE_NOT_AVAILABLE);
+    var _ = connection.sendProbe();
   }
 }

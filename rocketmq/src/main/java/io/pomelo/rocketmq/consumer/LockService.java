@@ -15,7 +15,6 @@ import io.pomelo.protocol.consumer.LockQueuesResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.HandoverState;
-import io.pomelo.rocketmq.cluster.HostMonitor;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
@@ -461,7 +460,9 @@ final class LockService {
    */
   private static void confirmPosition(ClientSession session, long position) {
     var _ =
-        HostMonitor.probeConnection(session.getConnection())
+        session
+            .getConnection()
+            .sendProbe()
             .thenAccept(
                 isAnswered -> {
                   if (isAnswered) {

@@ -12,9 +12,9 @@ import io.pomelo.connector.cluster.RetryTopicWait;
 import io.pomelo.connector.message.DueTimes;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
+import io.pomelo.connector.producer.FailureCopies;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
@@ -180,17 +180,12 @@ final class RetryService {
     if (!isDeadLetter) {
       // After a refusal, the consumer retries the message itself, with all its properties.
       MessageProperties.checkEncodedSize(copy.getProperties());
-      if (source.originTopic() != null) {
-        copy.getProperties().put(OriginTopic.PROPERTY, source.originTopic().formatProperty());
-      }
     }
     Message message =
-        (isDeadLetter
-                ? copy.toBuilder(TopicNames.getDeadLetterTopic(group), MessageRecord.NOT_DELAYED)
-                : copy.toBuilder(TopicNames.getRetryTopic(group), dueTimeMs))
-            .build();
-    return gateway
-        .createMissingTopic(message.getTopic(), 1)
-        .thenCompose(_ -> producer.sendBefore(message, deadline));
+        isDeadLetter
+            ? FailureCopies.buildDeadLetter(group, copy)
+            : FailureCopies.buildRetry(group, copy, source.originTopic(), dueTimeMs);
+    return FailureCopies.storeCopy(
+        gateway, message.getTopic(), () -> producer.sendBefore(message, deadline));
   }
 }

@@ -5,10 +5,6 @@ import io.pomelo.connector.message.HostAddress;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
 import io.pomelo.connector.producer.SendAge;
-import io.pomelo.connector.producer.UniqueKey;
-import io.pomelo.connector.request.RefusalException;
-import io.pomelo.protocol.PomeloException;
-import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RequestCode;
@@ -48,31 +44,6 @@ record SendRequest(
             ? new String(request.getBody(), StandardCharsets.ISO_8859_1)
             : readProperties(request);
     return properties.contains(MessageProperties.SHARDING_KEY);
-  }
-
-  /** Returns whether an earlier attempt of the same call may have been stored. */
-  static boolean mayRepeatAttempt(RemotingRequest request) {
-    long keyAgeMs = UniqueKey.computeAgeMs(readUniqueKey(request), readBornTimeMs(request));
-    return UniqueKey.estimateCallAgeMs(keyAgeMs) > 0;
-  }
-
-  /** Client 4.9.8 gives a batch no key of its own. That of its last item is generated last. */
-  private static String readUniqueKey(RemotingRequest request) {
-    String key =
-        MessageProperties.parseProperties(readProperties(request))
-            .getOrDefault(MessageProperties.UNIQUE_KEY, "");
-    // That client compresses no batch, and a refusal has no budget to decompress one.
-    if (!key.isEmpty()
-        || !isBatch(request)
-        || CompressedBodies.isCompressed(readSystemFlags(request))) {
-      return key;
-    }
-    try {
-      return decode(request).messages().getLast().getProperty(MessageProperties.UNIQUE_KEY);
-    } catch (RemotingException | RefusalException | PomeloException e) {
-      // No attempt of an invalid batch is stored.
-      return "";
-    }
   }
 
   static SendRequest decode(RemotingRequest request) {

@@ -7,15 +7,16 @@ import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
-import io.pomelo.connector.producer.Fingerprints;
 import io.pomelo.connector.producer.PauseDetector;
+import io.pomelo.connector.producer.RemotingSender;
 import io.pomelo.connector.producer.SendAge;
+import io.pomelo.connector.producer.SendOutcome;
 import io.pomelo.connector.producer.SendWindows;
+import io.pomelo.connector.request.RefusalException;
 import io.pomelo.protocol.ByteBudget;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Limits;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
-import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
@@ -26,6 +27,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -125,32 +127,25 @@ final class SendScheduler {
 
   /**
    * The client's retry of a send without a key has no order to keep, and may find a healthy group.
-   * The client reports only its last attempt, so the refusal of a repeated one must not claim that
-   * the message is not stored.
    */
   private RemotingResponse convertFailure(
       RemotingRequest request, long bornNanos, Throwable failure) {
     RemotingResponse response = RequestDispatcher.convertFailure(failure);
-    if (response.code() != ResponseCode.SERVICE_NOT_AVAILABLE) {
+    if (SendOutcome.classifyFailure(failure) != SendOutcome.ATTEMPT_REFUSED) {
       return response;
     }
     boolean isRetryable =
         getNowNanos() - bornNanos <= MAX_RETRYABLE_AGE_NANOS
             || !SendRequest.mayHaveOrderKey(request);
-    if (SendRequest.mayRepeatAttempt(request)) {
-      return RemotingResponse.ofError(
-          isRetryable ? ResponseCode.SYSTEM_ERROR : ResponseCode.OUTCOME_UNKNOWN,
-          "an earlier attempt may be stored, but this one was refused: " + response.remark());
-    }
-    return isRetryable
-        ? response
-        : RemotingResponse.ofError(ResponseCode.REFUSED_WITHOUT_RETRY, response.remark());
+    return RemotingResponse.ofError(
+        isRetryable ? ResponseCode.SYSTEM_ERROR : ResponseCode.OUTCOME_UNKNOWN,
+        SendOutcome.EARLIER_ATTEMPT_WARNING + response.remark());
   }
 
   private CompletableFuture<RemotingResponse> admitSend(
       Sender sender, RemotingRequest request, long ageMs, long bornNanos) {
     if (isStopping) {
-      throw new RemotingException(ResponseCode.SERVICE_NOT_AVAILABLE, "the node is stopping");
+      throw new RefusalException(RefusalException.Reason.UNAVAILABLE, "the node is stopping");
     }
     if (ageMs > SendAge.MAX_AGE_MS && !request.getHeader().isOneWay()) {
       throw newRefusal("it arrived " + ageMs + " ms after its born time");
@@ -191,9 +186,10 @@ final class SendScheduler {
   private static long computeRoutingHash(SendRequest send) {
     RocketMqMessage message = send.messages().getFirst();
     String orderKey = message.getProperty(MessageProperties.SHARDING_KEY);
-    return orderKey.isEmpty() && SendAttempts.hasCallId(message)
-        ? Fingerprints.hashMessage(send.topic(), message).getLeastSignificantBits()
-        : KeyHash.hashKey(orderKey.getBytes(UTF_8));
+    UUID callId = orderKey.isEmpty() ? RemotingSender.findCallId(send.topic(), message) : null;
+    return callId == null
+        ? KeyHash.hashKey(orderKey.getBytes(UTF_8))
+        : callId.getLeastSignificantBits();
   }
 
   /**
@@ -202,8 +198,8 @@ final class SendScheduler {
    */
   <T> CompletableFuture<T> storeWithinBudget(long byteCount, Supplier<CompletableFuture<T>> store) {
     if (decodedBytes.isExceeded()) {
-      throw new RemotingException(
-          ResponseCode.SERVICE_NOT_AVAILABLE,
+      throw new RefusalException(
+          RefusalException.Reason.UNAVAILABLE,
           "the node has no buffer space for a message of " + byteCount + " bytes");
     }
     return chargeUntilComplete(byteCount, store.get());
@@ -321,14 +317,9 @@ final class SendScheduler {
     return new SendDeadline(bornNanos + ATTEMPT_TIMEOUT_NANOS, () -> !connection.isOpen());
   }
 
-  /** Returns the born time, on this node's monotonic clock, of a send with {@code deadline}. */
-  static long computeBornNanos(SendDeadline deadline) {
-    return deadline.nanos() - ATTEMPT_TIMEOUT_NANOS;
-  }
-
-  private static RemotingException newRefusal(String reason) {
-    return new RemotingException(
-        ResponseCode.SERVICE_NOT_AVAILABLE,
+  private static RefusalException newRefusal(String reason) {
+    return new RefusalException(
+        RefusalException.Reason.UNAVAILABLE,
         "the send could not start within " + SendAge.MAX_AGE_MS + " ms: " + reason);
   }
 

@@ -4,28 +4,23 @@ import io.pomelo.client.Message;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.SendResult;
-import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionConflictException;
+import io.pomelo.client.TransactionState;
 import io.pomelo.client.cluster.MessageId;
-import io.pomelo.client.producer.BatchingTransactionProducer;
 import io.pomelo.client.producer.SendDeadline;
-import io.pomelo.client.transaction.TransactionDecider;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocatedMessage;
 import io.pomelo.connector.cluster.MessageReader;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.StoreLocation;
 import io.pomelo.connector.producer.CheckRelay;
-import io.pomelo.protocol.security.NamePatterns;
+import io.pomelo.connector.producer.ProducerGroups;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
-import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
-import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.SessionRegistry;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,10 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Joins each producer group that has a client on this node with a native transaction producer, and
- * relays half messages, decisions and the leader's checks between the two.
- */
+/** Translates the decisions and checks of Remoting clients for {@link ProducerGroups}. */
 final class TransactionRelay {
   private static final Logger LOGGER = LoggerFactory.getLogger(TransactionRelay.class);
 
@@ -53,11 +45,7 @@ final class TransactionRelay {
   private final Gateway gateway;
   private final SessionRegistry sessions;
   private final MessageReader reader;
-  private final ProducerOptions options;
-  private final TransactionDecider decider;
-  private final Map<String, BatchingTransactionProducer> producersByGroup = new HashMap<>();
-  private final Map<String, TransactionDecider> restrictedDecidersByGroup = new HashMap<>();
-  private final CheckRelay checks;
+  private final ProducerGroups groups;
   private final CheckBalancer balancer;
 
   TransactionRelay(
@@ -65,21 +53,14 @@ final class TransactionRelay {
     this.gateway = gateway;
     this.sessions = sessions;
     this.reader = reader;
-    this.options = options;
-    decider = new TransactionDecider(gateway.getCluster());
-    checks = new CheckRelay(gateway, this::findHalfMessage);
+    groups = new ProducerGroups(gateway, options, this::findHalfMessage);
     balancer = new CheckBalancer(gateway.getRuntime());
     sessions.setProducerListener(this::updateProducer);
   }
 
-  CompletableFuture<List<SendResult>> prepareMessage(
+  CompletableFuture<SendResult> prepareMessage(
       String group, Message message, SendDeadline deadline) {
-    BatchingTransactionProducer producer = producersByGroup.get(group);
-    if (producer == null) {
-      throw new RemotingException(
-          ResponseCode.SERVICE_NOT_AVAILABLE, "the sender has left producer group '" + group + "'");
-    }
-    return producer.prepareBefore(message, deadline).thenApply(Transaction::getSendResults);
+    return groups.prepareMessage(group, message, deadline);
   }
 
   CompletableFuture<RemotingResponse> handleDecision(RemotingRequest request) {
@@ -95,12 +76,15 @@ final class TransactionRelay {
     if (request.getBoolean("fromTransactionCheck", false)) {
       balancer.recordAnswer(request.getGroup(), request.getConnection());
     }
-    checks.recordAnswer(transactionId);
-    if (decision != COMMIT && decision != ROLLBACK) {
-      return CompletableFuture.completedFuture(RemotingResponse.EMPTY);
-    }
-    return selectDecider(request)
-        .decideTransaction(transactionId, decision == COMMIT)
+    return groups
+        .relayDecision(
+            request.getPrincipal().isPermitted(Privilege.PRODUCER_GROUP)
+                ? null
+                : request.getGroup(),
+            transactionId,
+            decision == COMMIT
+                ? TransactionState.COMMITTED
+                : decision == ROLLBACK ? TransactionState.ROLLED_BACK : TransactionState.UNKNOWN)
         .whenComplete(
             (_, failure) -> {
               // The request is one-way, so the log is the only place to report this.
@@ -115,39 +99,15 @@ final class TransactionRelay {
         .thenApply(_ -> RemotingResponse.EMPTY);
   }
 
-  /** Has the leader verify that the transaction belongs to the group that the request names. */
-  private TransactionDecider selectDecider(RemotingRequest request) {
-    if (request.getPrincipal().isPermitted(Privilege.PRODUCER_GROUP)) {
-      return decider;
-    }
-    String group = request.getGroup();
-    return producersByGroup.containsKey(group)
-        ? restrictedDecidersByGroup.computeIfAbsent(group, this::createRestrictedDecider)
-        : createRestrictedDecider(group);
-  }
-
-  private TransactionDecider createRestrictedDecider(String group) {
-    return new TransactionDecider(gateway.getCluster(), new NamePatterns(List.of(group)));
-  }
-
   /**
    * A client is connected to every broker of its topics, so each node relays only its own group's
    * checks.
    */
   private void updateProducer(String group) {
     if (sessions.listProducers(group).isEmpty()) {
-      restrictedDecidersByGroup.remove(group);
-      var _ = Objects.requireNonNull(producersByGroup.remove(group)).closeAsync();
+      groups.leaveGroup(group);
     } else {
-      producersByGroup.computeIfAbsent(
-          group,
-          _ ->
-              BatchingTransactionProducer.start(
-                  gateway.getCluster(),
-                  options,
-                  group,
-                  checks,
-                  groupId -> groupId == gateway.getGroupId()));
+      groups.joinGroup(group, groupId -> groupId == gateway.getGroupId());
     }
   }
 

@@ -2,6 +2,8 @@ package io.pomelo.rocketmq.remoting;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.pomelo.connector.producer.SendOutcome;
+import io.pomelo.connector.producer.StockConnection;
 import io.pomelo.protocol.ByteBudget;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.protocol.security.Principal;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * One client's connection, used on its event loop. Requests are dispatched in arrival order. The
  * frames that one pass of the loop sends share a buffer and a system call.
  */
-public final class RemotingConnection {
+public final class RemotingConnection implements StockConnection {
   /** A connection that holds less than this is served even while a shared budget is exceeded. */
   private static final int RESERVED_BYTES = 64 << 10;
 
@@ -31,6 +33,12 @@ public final class RemotingConnection {
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
   private static final long RESPONSE_TIMEOUT_SECONDS = 10;
+
+  /** Every Java client answers this request, and logs nothing if it has no such group. */
+  private static final int GET_CONSUMER_STATUS_FROM_CLIENT = 221;
+
+  private static final Map<String, String> PROBE_FIELDS =
+      Map.of("topic", "%PROBE%", "group", "%PROBE%");
 
   private final Channel channel;
   private final @Nullable SignatureVerifier verifier;
@@ -107,6 +115,7 @@ public final class RemotingConnection {
     hasReceivedData = true;
   }
 
+  @Override
   public boolean isOpen() {
     return channel.isOpen();
   }
@@ -115,6 +124,19 @@ public final class RemotingConnection {
     var _ = channel.close();
   }
 
+  @Override
+  public CompletableFuture<Boolean> sendProbe() {
+    return sendRequest(GET_CONSUMER_STATUS_FROM_CLIENT, PROBE_FIELDS)
+        .thenApply(response -> isOpen() && response.code() != ResponseCode.SERVICE_NOT_AVAILABLE);
+  }
+
+  /** The protocol has no cancellation. */
+  @Override
+  public long getCancellationCount() {
+    return 0;
+  }
+
+  @Override
   public void addCloseListener(Runnable listener) {
     channel.closeFuture().addListener(_ -> listener.run());
   }
@@ -210,6 +232,7 @@ public final class RemotingConnection {
     // The callback must not retain the header: a consumer keeps one pull waiting for each queue.
     // Those pulls have their own limit.
     int opaque = header.opaque();
+    int code = header.code();
     boolean isOneWay = header.isOneWay();
     int heldBytes = RequestCode.isPull(header.code()) ? 0 : frameSize + REQUEST_OVERHEAD_BYTES;
     addRequestBytes(heldBytes);
@@ -222,7 +245,7 @@ public final class RemotingConnection {
                   RemotingResponse outcome =
                       failure == null ? response : RequestDispatcher.convertFailure(failure);
                   if (!isOneWay) {
-                    sendResponse(format, opaque, outcome);
+                    sendResponse(format, opaque, qualifyRefusal(code, outcome));
                   }
                 });
   }
@@ -232,8 +255,20 @@ public final class RemotingConnection {
       sendResponse(
           format,
           header.opaque(),
-          RemotingResponse.ofError(ResponseCode.SERVICE_NOT_AVAILABLE, reason));
+          qualifyRefusal(
+              header.code(), RemotingResponse.ofError(ResponseCode.SERVICE_NOT_AVAILABLE, reason)));
     }
+  }
+
+  /**
+   * Covers the sends that a quota or a buffer refuses before their handler; see {@link
+   * SendOutcome}.
+   */
+  private static RemotingResponse qualifyRefusal(int requestCode, RemotingResponse response) {
+    return response.code() == ResponseCode.SERVICE_NOT_AVAILABLE && RequestCode.isSend(requestCode)
+        ? RemotingResponse.ofError(
+            ResponseCode.SYSTEM_ERROR, SendOutcome.EARLIER_ATTEMPT_WARNING + response.remark())
+        : response;
   }
 
   private RemotingHeader createRequestHeader(int code, int flags, Map<String, String> fields) {

@@ -130,6 +130,12 @@ public enum RequestCode {
     return groupField;
   }
 
+  static boolean isSend(int code) {
+    return code == SEND_MESSAGE.code
+        || code == SEND_MESSAGE_V2.code
+        || code == SEND_BATCH_MESSAGE.code;
+  }
+
   static boolean isPull(int code) {
     return code == PULL_MESSAGE.code || code == LITE_PULL_MESSAGE.code;
   }

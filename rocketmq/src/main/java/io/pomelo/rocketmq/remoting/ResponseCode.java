@@ -10,7 +10,7 @@ public final class ResponseCode {
   public static final int REQUEST_CODE_NOT_SUPPORTED = 3;
   public static final int MESSAGE_ILLEGAL = 13;
 
-  /** The request had no effect. Producers retry it by themselves. */
+  /** The request had no effect. No send gets it, since an earlier attempt may be stored. */
   public static final int SERVICE_NOT_AVAILABLE = 14;
 
   public static final int NO_PERMISSION = 16;
@@ -28,9 +28,6 @@ public final class ResponseCode {
 
   /** The request may have taken effect. RocketMQ has no such code, so no producer retries it. */
   public static final int OUTCOME_UNKNOWN = 7400;
-
-  /** The request had no effect, but too much of its timeout has passed for a client's own retry. */
-  public static final int REFUSED_WITHOUT_RETRY = 7401;
 
   private ResponseCode() {}
 }

@@ -92,13 +92,13 @@ final class MemberMonitor {
     RemotingConnection connection = session.getConnection();
     if (!member.wasProbed) {
       member.wasProbed = true;
-      var _ = HostMonitor.probeConnection(connection);
+      var _ = connection.sendProbe();
     }
     if (member.activityCount != connection.getActivityCount() || connection.isPausedByBudget()) {
       member.activityCount = connection.getActivityCount();
       member.silentPollCount = 0;
     } else if (++member.silentPollCount == PROBE_POLL_COUNT) {
-      var _ = HostMonitor.probeConnection(connection);
+      var _ = connection.sendProbe();
     } else if (isSilent(session, member)) {
       silentIds.add(session.getHolderId());
     }

@@ -62,7 +62,7 @@ class RemotingConnectionTest {
     EmbeddedChannel channel = openChannel();
     ByteBuf frame = encodeSend(BUDGET_BYTES);
     channel.writeInbound(frame.readRetainedSlice(BUDGET_BYTES / 2), frame, encodeSend(10));
-    assertThat(readResponseCode(channel)).isEqualTo(ResponseCode.SERVICE_NOT_AVAILABLE);
+    assertThat(readResponseCode(channel)).isEqualTo(ResponseCode.SYSTEM_ERROR);
     assertThat(unansweredSends).hasSize(1);
 
     advanceSeconds(stalled, 40);

@@ -95,7 +95,6 @@ public final class RequestAuthorizer {
       case RELAY -> () -> {};
       case REPORT_CLIENT_HOSTS,
           GET_CLIENT_HOSTS,
-          CONFIRM_TIMER_SEND,
           LIST_GRPC_PRODUCERS,
           CALL_GRPC_ADAPTER,
           REPORT_PULL_DELAY ->
@@ -115,6 +114,8 @@ public final class RequestAuthorizer {
           CHECK_NEW_CONSUMER,
           PRODUCE_BEFORE,
           PRODUCE_ATTEMPTS,
+          REPORT_ATTEMPTS,
+          RECALL_ATTEMPTS,
           REPORT_MEMBERS ->
           this::denyRequest;
       case REPORT_BUDGET, RESERVE_QUEUES -> this::denyRequest;

@@ -1,17 +1,11 @@
 package io.pomelo.server.transport;
 
 import io.pomelo.protocol.Encodable;
-import io.pomelo.protocol.node.TimerSendQuery;
-import io.pomelo.protocol.node.TimerSendResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What other nodes ask a node's RocketMQ adapters. The defaults apply before an adapter starts. */
 public interface AdapterQueries {
-  default CompletableFuture<TimerSendResponse> confirmTimerSend(TimerSendQuery query) {
-    return CompletableFuture.completedFuture(new TimerSendResponse(false, Long.MAX_VALUE));
-  }
-
   default CompletableFuture<List<Long>> listGrpcProducers() {
     return CompletableFuture.completedFuture(List.of());
   }

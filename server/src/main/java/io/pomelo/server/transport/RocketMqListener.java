@@ -12,11 +12,8 @@ import io.pomelo.connector.producer.PauseDetector;
 import io.pomelo.grpc.GrpcAdapter;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.Encodable;
-import io.pomelo.protocol.node.TimerSendQuery;
-import io.pomelo.protocol.node.TimerSendResponse;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.rocketmq.RocketMqAdapter;
-import io.pomelo.rocketmq.producer.AcknowledgedTimers;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions.ThreadRole;
 import io.pomelo.server.config.NodeConfig;
@@ -42,8 +39,6 @@ public final class RocketMqListener implements AdapterQueries, AutoCloseable {
   private final ConnectionLimits limits;
   private final @Nullable NodeSecurity security;
   private final EventLoopGroup adapterThread;
-  private final AcknowledgedTimers acknowledgedTimers =
-      new AcknowledgedTimers(Clock.SYSTEM.getMonotonicMs());
   private volatile @Nullable Runnable adapterStarter;
 
   // Created on the adapters' thread.
@@ -183,19 +178,6 @@ public final class RocketMqListener implements AdapterQueries, AutoCloseable {
     return started == null
         ? AdapterQueries.super.callGrpcAdapter(request)
         : started.thenComposeAsync(grpc -> grpc.handlePeerRequest(request), adapterThread);
-  }
-
-  @Override
-  public CompletableFuture<TimerSendResponse> confirmTimerSend(TimerSendQuery query) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          long nowMs = Clock.SYSTEM.getMonotonicMs();
-          return new TimerSendResponse(
-              acknowledgedTimers.handleQuery(query, nowMs)
-                  || (adapter != null && adapter.confirmTimerSend(query)),
-              acknowledgedTimers.getFenceHistoryMs(nowMs));
-        },
-        adapterThread);
   }
 
   /** Returns whether a client has ever connected. */

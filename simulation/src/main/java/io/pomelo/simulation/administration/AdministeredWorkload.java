@@ -4,7 +4,6 @@ import io.pomelo.client.TopicSettings;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.workload.SimulatedClient;
 import io.pomelo.simulation.workload.SimulatedWorkload;
-import java.util.concurrent.CompletableFuture;
 
 /** Runs a producer, two consumers and an {@link Operator} on two further topics. */
 public final class AdministeredWorkload {
@@ -18,7 +17,7 @@ public final class AdministeredWorkload {
   public AdministeredWorkload(Kernel kernel, SimulatedWorkload workload, int queueCount) {
     this.kernel = kernel;
     history = new MessageHistory(kernel);
-    SimulatedClient process = startProcess(workload, "operator");
+    SimulatedClient process = workload.startProcess("operator");
     AdministeredConsumer consumer =
         startConsumer(workload, process, MessageHistory.DURABLE_TOPIC, queueCount);
     startConsumer(workload, process, MessageHistory.DISPOSABLE_TOPIC, queueCount);
@@ -45,7 +44,7 @@ public final class AdministeredWorkload {
 
   private AdministeredConsumer startConsumer(
       SimulatedWorkload workload, SimulatedClient adminProcess, String topic, int queueCount) {
-    SimulatedClient process = startProcess(workload, topic);
+    SimulatedClient process = workload.startProcess(topic);
     AdministeredConsumer consumer = new AdministeredConsumer(history, process, topic);
     adminProcess.handleResult(
         adminProcess
@@ -57,12 +56,5 @@ public final class AdministeredWorkload {
     kernel.runUntil(
         "the consumer of " + topic + " has started", START_TIMEOUT_NANOS, consumer::hasStarted);
     return consumer;
-  }
-
-  private SimulatedClient startProcess(SimulatedWorkload workload, String name) {
-    CompletableFuture<SimulatedClient> process = new CompletableFuture<>();
-    workload.addClient(name, process::complete);
-    kernel.runUntil(name + " has started", START_TIMEOUT_NANOS, process::isDone);
-    return process.join();
   }
 }

@@ -33,7 +33,7 @@ public final class Trace {
     printLine(source, () -> description);
   }
 
-  void printLine(String source, Supplier<String> description) {
+  public void printLine(String source, Supplier<String> description) {
     if (output != null) {
       output.printf(
           Locale.ROOT,

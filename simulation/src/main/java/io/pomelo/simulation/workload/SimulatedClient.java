@@ -29,7 +29,7 @@ public final class SimulatedClient {
     this.kernel = kernel;
     name = host.getName();
     process = new SimulatedProcess(kernel, name, this::reportUnexpected);
-    runtime = new SimulatedRuntime(process, host, clock, cluster);
+    runtime = new SimulatedRuntime(process, host, clock, cluster, process.getAllocator());
     client =
         PomeloClient.builder()
             .servers(

@@ -18,21 +18,32 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 
 /** Runs one client's event loop, handler threads and sockets in a simulated process. */
-final class SimulatedRuntime implements ClientRuntime {
+public final class SimulatedRuntime implements ClientRuntime {
   private static final long MAX_THREAD_START_NANOS = 20 * Kernel.MILLISECOND;
 
   private final SimulatedProcess process;
   private final EventLoop eventLoop;
   private final Host host;
   private final Clock clock;
+  private final ByteBufAllocator allocator;
   private final SimulatedCluster cluster;
 
-  SimulatedRuntime(SimulatedProcess process, Host host, Clock clock, SimulatedCluster cluster) {
+  public SimulatedRuntime(
+      SimulatedProcess process,
+      Host host,
+      Clock clock,
+      SimulatedCluster cluster,
+      ByteBufAllocator allocator) {
+    this.allocator = allocator;
     this.process = process;
     this.host = host;
     this.clock = clock;
     this.cluster = cluster;
     eventLoop = new EventLoop(process, () -> {});
+  }
+
+  public EventLoop getEventLoop() {
+    return eventLoop;
   }
 
   @Override
@@ -47,7 +58,7 @@ final class SimulatedRuntime implements ClientRuntime {
 
   @Override
   public ByteBufAllocator getAllocator() {
-    return process.getAllocator();
+    return allocator;
   }
 
   @Override

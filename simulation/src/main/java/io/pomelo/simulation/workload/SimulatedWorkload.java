@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -260,6 +261,14 @@ public final class SimulatedWorkload {
 
   KeyHistory getKeyHistory(String topic, String key) {
     return keyHistories.computeIfAbsent(topic + "/" + key, _ -> checker.createKey(topic, key));
+  }
+
+  /** Returns the first process of a new client machine, once it has started. */
+  public SimulatedClient startProcess(String name) {
+    CompletableFuture<SimulatedClient> process = new CompletableFuture<>();
+    addClient(name, process::complete);
+    kernel.runUntil(name + " has started", START_TIMEOUT_NANOS, process::isDone);
+    return process.join();
   }
 
   /** Starts an application on a machine that faults can affect. */

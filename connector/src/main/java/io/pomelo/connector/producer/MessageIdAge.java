@@ -1,4 +1,4 @@
-package io.pomelo.grpc.producer;
+package io.pomelo.connector.producer;
 
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;

@@ -1,4 +1,4 @@
-package io.pomelo.broker.producer;
+package io.pomelo.broker.producer.attempt;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
@@ -15,12 +15,15 @@ final class StoredCalls {
   static final int MAX_CALLS = 1 << 17;
 
   /** A row has both halves of the call id, and then the fields of an {@link Entry}. */
-  private static final int ROW_LENGTH = 6;
+  private static final int ROW_LENGTH = 7;
+
+  /** The last column, which format version 3 lacks. */
+  private static final int ROUTING_KEY_COLUMN = 6;
 
   private static final int NO_ROW = -1;
 
   /** {@code bornAtMs} is the client's time or 0, and {@code storedAtMs} the command's timestamp. */
-  record Entry(long position, long deliverAtMs, long bornAtMs, long storedAtMs) {}
+  record Entry(long position, long deliverAtMs, long bornAtMs, long storedAtMs, long routingKey) {}
 
   /** The keys are the high halves of the call ids without their sign, so none is NO_ROW. */
   private final Long2LongHashMap rowOffsets = new Long2LongHashMap(NO_ROW);
@@ -34,7 +37,12 @@ final class StoredCalls {
     int offset = (int) rowOffsets.get(callId.getMostSignificantBits() & Long.MAX_VALUE);
     return offset == NO_ROW || rows[offset + 1] != callId.getLeastSignificantBits()
         ? null
-        : new Entry(rows[offset + 2], rows[offset + 3], rows[offset + 4], rows[offset + 5]);
+        : new Entry(
+            rows[offset + 2],
+            rows[offset + 3],
+            rows[offset + 4],
+            rows[offset + 5],
+            rows[offset + ROUTING_KEY_COLUMN]);
   }
 
   void addCall(UUID callId, Entry entry) {
@@ -51,6 +59,7 @@ final class StoredCalls {
     rows[offset + 3] = entry.deliverAtMs();
     rows[offset + 4] = entry.bornAtMs();
     rows[offset + 5] = entry.storedAtMs();
+    rows[offset + ROUTING_KEY_COLUMN] = entry.routingKey();
     rowOffsets.put(getRowKey(offset), offset);
   }
 
@@ -67,16 +76,26 @@ final class StoredCalls {
     addedCount = 0;
   }
 
-  /** Returns a copy that any thread can encode, from the oldest call to the newest. */
+  /** Captures all columns but the routing keys. */
   Encodable captureState() {
+    return captureColumns(0, ROUTING_KEY_COLUMN);
+  }
+
+  Encodable captureRoutingKeys() {
+    return captureColumns(ROUTING_KEY_COLUMN, 1);
+  }
+
+  /** Returns a copy that any thread can encode, from the oldest call to the newest. */
+  private Encodable captureColumns(int firstColumn, int columnCount) {
     int rowCount = (int) Math.min(addedCount, MAX_CALLS);
-    int oldestOffset = (int) ((addedCount - rowCount) % MAX_CALLS) * ROW_LENGTH;
-    long[] copy = Arrays.copyOf(rows, rowCount * ROW_LENGTH);
+    long[] copy = new long[rowCount * columnCount];
+    for (int i = 0; i < rowCount; i++) {
+      int offset = (int) ((addedCount - rowCount + i) % MAX_CALLS) * ROW_LENGTH;
+      System.arraycopy(rows, offset + firstColumn, copy, i * columnCount, columnCount);
+    }
     return target -> {
       target.writeInt(rowCount);
-      for (int i = 0; i < copy.length; i++) {
-        target.writeLong(copy[(oldestOffset + i) % copy.length]);
-      }
+      Arrays.stream(copy).forEach(target::writeLong);
     };
   }
 
@@ -84,7 +103,20 @@ final class StoredCalls {
     for (int remainingCount = source.readInt(); remainingCount > 0; remainingCount--) {
       addCall(
           new UUID(source.readLong(), source.readLong()),
-          new Entry(source.readLong(), source.readLong(), source.readLong(), source.readLong()));
+          new Entry(
+              source.readLong(),
+              source.readLong(),
+              source.readLong(),
+              source.readLong(),
+              RoutingKey.UNKNOWN));
+    }
+  }
+
+  /** Must directly follow {@link #restoreState}. */
+  void restoreRoutingKeys(ByteBuf source) {
+    int rowCount = source.readInt();
+    for (int i = 0; i < rowCount; i++) {
+      rows[i * ROW_LENGTH + ROUTING_KEY_COLUMN] = source.readLong();
     }
   }
 }

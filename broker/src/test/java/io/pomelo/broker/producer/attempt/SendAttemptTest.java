@@ -1,4 +1,4 @@
-package io.pomelo.broker.producer;
+package io.pomelo.broker.producer.attempt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,15 +6,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
-import io.pomelo.broker.TestProducer;
-import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.protocol.producer.LeaderTime;
-import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.protocol.producer.StoredAttempt;
@@ -112,7 +108,7 @@ class SendAttemptTest {
     long retryId =
         sendAttempt(
                 createMessage("half").withFlags(MessageRecord.FLAG_TRANSACTIONAL),
-                new SendAttempt(CALL_ID, 12_010, null, true))
+                new SendAttempt(CALL_ID, 12_010, null, true, SendAttempt.Tracking.NONE, null))
             .firstRecordPosition();
 
     assertThat(List.of(otherCallId, abandonedId, retryId))
@@ -159,14 +155,16 @@ class SendAttemptTest {
   @Test
   void restoredTableEvictsTheSameCalls() {
     StoredCalls calls = new StoredCalls();
-    StoredCalls.Entry entry = new StoredCalls.Entry(1, 2, 3, 4);
+    StoredCalls.Entry entry = new StoredCalls.Entry(1, 2, 3, 4, 5);
     for (int i = 0; i < StoredCalls.MAX_CALLS + 5; i++) {
       calls.addCall(new UUID(i, i), entry);
     }
     ByteBuf state = Unpooled.buffer();
     calls.captureState().encode(state);
+    calls.captureRoutingKeys().encode(state);
     StoredCalls restored = new StoredCalls();
     restored.restoreState(state);
+    restored.restoreRoutingKeys(state);
 
     for (StoredCalls table : List.of(calls, restored)) {
       table.addCall(new UUID(-1, 0), entry);
@@ -208,22 +206,6 @@ class SendAttemptTest {
   }
 
   private ProduceResponse sendAttempt(TestMessage message, SendAttempt attempt) {
-    TestProducer producer = fixture.newProducer(message.flags() == 0 ? "" : "shop");
-    LeaderTime now =
-        fixture
-            .executeRequest(producer.connection, FrameType.READ_CLOCK, Encodable.EMPTY)
-            .decodeBody(LeaderTime::decode);
-    ByteBuf batch = Unpooled.buffer();
-    producer.encodeBatch(0, 1, 0, message).encode(batch);
-    return fixture
-        .executeRequest(
-            producer.connection,
-            FrameType.PRODUCE_ATTEMPTS,
-            target -> {
-              new LeaderTime(now.clockId(), now.nanos() + 1_000_000_000).encode(target);
-              SendAttempt.writeTrailer(target.writeBytes(batch), List.of(attempt));
-              ProduceBatch.validateFrame(FrameType.PRODUCE_ATTEMPTS, target);
-            })
-        .decodeBody(ProduceResponse::decode);
+    return new ForwardingNode(fixture).sendAttempt(message, attempt);
   }
 }

@@ -1,0 +1,147 @@
+package io.pomelo.broker.producer.attempt;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.producer.SendAttempt;
+import io.pomelo.protocol.producer.SendAttempt.Timing;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest born times of clients and of their keys, which show that a client has moved on from an
+ * attempt.
+ */
+final class AttemptOrder {
+  private static final int MAX_ENTRIES = 16_384;
+
+  /**
+   * Bounds the refusals of a client without request ids that sets its clock back and reconnects.
+   */
+  private static final long CLIENT_RETENTION_MS = 120_000;
+
+  /** Concurrent calls of one key that overtake each other by less cause no refusals. */
+  private static final int MIN_TIMEOUT_MS = 100;
+
+  private record LatestAttempt(Timing timing, long bornAtMs, long storedAtMs) implements Encodable {
+    static LatestAttempt decode(ByteBuf source) {
+      return new LatestAttempt(Timing.decode(source), source.readLong(), source.readLong());
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      timing.encode(target);
+      target.writeLong(bornAtMs).writeLong(storedAtMs);
+    }
+  }
+
+  /** The least recently active client is the first. */
+  private final SequencedMap<Long, LatestAttempt> attemptsByClientId = new LinkedHashMap<>();
+
+  /** A table of its own, so that a client's many keys evict no other client. */
+  private final SequencedMap<Long, LatestAttempt> attemptsByOrderScopeId = new LinkedHashMap<>();
+
+  /** Stands for all evicted order scopes of a client. It is empty below format version 4. */
+  private final SequencedMap<Long, LatestAttempt> evictedScopesByClientId = new LinkedHashMap<>();
+
+  /**
+   * Returns whether a send is stored that the client started after the attempt's timeout. The same
+   * connection or a higher request id shows that the client has set its clock back instead.
+   */
+  boolean isOvertaken(SendAttempt attempt, long timestampMs) {
+    Timing timing = attempt.timing();
+    if (timing == null) {
+      return false;
+    }
+    LatestAttempt current = new LatestAttempt(timing, attempt.bornAtMs(), timestampMs);
+    if (isOvertakenBy(current, attemptsByClientId.get(timing.clientId()), timing.timeoutMs())) {
+      return true;
+    }
+    if (timing.orderScopeId() == Timing.NO_ORDER_SCOPE
+        || attempt.tracking() == SendAttempt.Tracking.VERIFIED) {
+      return false;
+    }
+    return isOvertakenBy(current, attemptsByOrderScopeId.get(timing.orderScopeId()), MIN_TIMEOUT_MS)
+        || (attempt.isTracked()
+            && isOvertakenBy(
+                current, evictedScopesByClientId.get(timing.clientId()), MIN_TIMEOUT_MS));
+  }
+
+  private static boolean isOvertakenBy(
+      LatestAttempt attempt, @Nullable LatestAttempt latest, int timeoutMs) {
+    return latest != null
+        && attempt.storedAtMs() - latest.storedAtMs() < CLIENT_RETENTION_MS
+        && latest.bornAtMs() - attempt.bornAtMs() > timeoutMs
+        && attempt.timing().connectionId() != latest.timing().connectionId()
+        && attempt.timing().requestId() - latest.timing().requestId() <= 0;
+  }
+
+  void addAttempt(SendAttempt attempt, long timestampMs) {
+    Timing timing = attempt.timing();
+    if (timing == null) {
+      return;
+    }
+    LatestAttempt current = new LatestAttempt(timing, attempt.bornAtMs(), timestampMs);
+    updateLatestAttempt(attemptsByClientId, timing.clientId(), current);
+    if (timing.orderScopeId() != Timing.NO_ORDER_SCOPE) {
+      LatestAttempt evicted =
+          updateLatestAttempt(attemptsByOrderScopeId, timing.orderScopeId(), current);
+      if (evicted != null && attempt.isTracked()) {
+        updateLatestAttempt(evictedScopesByClientId, evicted.timing().clientId(), evicted);
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return attemptsByClientId.isEmpty();
+  }
+
+  /** Captures the two tables that format version 3 has. */
+  Encodable captureState() {
+    List<LatestAttempt> clients = List.copyOf(attemptsByClientId.values());
+    List<LatestAttempt> scopes = List.copyOf(attemptsByOrderScopeId.values());
+    return target -> {
+      Wire.writeList(target, clients);
+      Wire.writeList(target, scopes);
+    };
+  }
+
+  void restoreState(ByteBuf source) {
+    restoreClients(source, attemptsByClientId);
+    Wire.readList(source, LatestAttempt::decode)
+        .forEach(attempt -> attemptsByOrderScopeId.put(attempt.timing().orderScopeId(), attempt));
+  }
+
+  Encodable captureEvictions() {
+    List<LatestAttempt> evictedScopes = List.copyOf(evictedScopesByClientId.values());
+    return target -> Wire.writeList(target, evictedScopes);
+  }
+
+  void restoreEvictions(ByteBuf source) {
+    restoreClients(source, evictedScopesByClientId);
+  }
+
+  private static void restoreClients(ByteBuf source, Map<Long, LatestAttempt> target) {
+    Wire.readList(source, LatestAttempt::decode)
+        .forEach(attempt -> target.put(attempt.timing().clientId(), attempt));
+  }
+
+  /** Returns the entry that the update has evicted, if any. */
+  private static @Nullable LatestAttempt updateLatestAttempt(
+      SequencedMap<Long, LatestAttempt> attemptsById, long id, LatestAttempt attempt) {
+    LatestAttempt latest = attemptsById.get(id);
+    long ageMs = latest == null ? 0 : latest.bornAtMs() - attempt.bornAtMs();
+    // An attempt that is stored although it seems expired follows a step of the client's clock.
+    if (ageMs <= 0 || ageMs > attempt.timing().timeoutMs()) {
+      attemptsById.putLast(id, attempt);
+      if (attemptsById.size() > MAX_ENTRIES) {
+        return Objects.requireNonNull(attemptsById.pollFirstEntry()).getValue();
+      }
+    }
+    return null;
+  }
+}
