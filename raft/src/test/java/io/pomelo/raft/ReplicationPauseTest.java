@@ -40,6 +40,21 @@ class ReplicationPauseTest extends ThreeNodeTestBase {
   }
 
   @Test
+  void pauseContinuesInAnIdleGroup() {
+    fixture.setLoadEnabled(false);
+    group.runFor(100);
+    long pausePosition = follower.getStatus().durablePosition();
+    follower.getMachine().setNearDiskBudget(true);
+    awaitNextCommit();
+    group.runFor(2000);
+
+    List<AppendResponse> responses = recordMessages(AppendResponse.class);
+    group.runFor(100);
+
+    assertThat(responses).extracting(AppendResponse::durablePosition).contains(pausePosition);
+  }
+
+  @Test
   void pausedFollowerReportsNoPositionFromBeforeATruncation() {
     fixture.setLoadEnabled(false);
     group.isolateNode(leader);

@@ -94,9 +94,10 @@ class SnapshotTest extends ThreeNodeTestBase {
   }
 
   /** The long names stand for the 600,000 index files that reach the same size. */
-  @Test
+  @ParameterizedTest
+  @ValueSource(ints = {1, Integer.MAX_VALUE})
   @Timeout(120)
-  void manifestAboveTheFrameLimitIsTransferred() throws IOException {
+  void manifestAboveTheFrameLimitIsTransferred(int bufferedPartCount) throws IOException {
     List<String> names = IntStream.range(0, 4400).mapToObj(i -> "x".repeat(4000) + i).toList();
     startFollowerBehindDeletedLog();
     follower.kill();
@@ -105,10 +106,18 @@ class SnapshotTest extends ThreeNodeTestBase {
     fixture.awaitCommands(20);
     fixture.setLoadEnabled(false);
     group.runFor(10_000);
+    AtomicInteger partCount = new AtomicInteger();
     group
         .getNetwork()
         .setFilter(
             (_, _, message) -> {
+              // A connection drops the parts of one response that exceed its buffer.
+              if (message instanceof SnapshotMessage.ManifestRequest) {
+                partCount.set(0);
+              } else if (message instanceof SnapshotMessage.ManifestPart
+                  && partCount.incrementAndGet() > bufferedPartCount) {
+                return false;
+              }
               ByteBuf encoding = Unpooled.buffer();
               message.encode(encoding);
               return encoding.readableBytes() < 16 << 20;

@@ -48,7 +48,11 @@ public final class NodeProcess {
 
   private static void runNode(NodeConfig config, FileSystem fileSystem) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
-    Node node = Node.start(config, fileSystem, NodeProcess::haltProcess);
+    Node node =
+        StartRetry.startWithDiskSpace(
+            fileSystem,
+            config.dataDirectory(),
+            () -> Node.start(config, fileSystem, NodeProcess::haltProcess));
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     Runtime.getRuntime()
         .addShutdownHook(

@@ -84,6 +84,7 @@ public final class QueueTable implements BrokerComponent {
   private long[] publishedBytes = new long[0];
   private int rowLimit;
   private long totalPublishedBytes;
+  private long totalDeletedBytes;
   private long nextDiscardMs = Long.MIN_VALUE;
   private long capturedMetadataVersion;
   private long lowestRecordPosition = Long.MAX_VALUE;
@@ -384,6 +385,11 @@ public final class QueueTable implements BrokerComponent {
     return totalPublishedBytes;
   }
 
+  /** Returns the part of {@link #getTotalPublishedBytes} whose queues were deleted. */
+  public long getTotalDeletedBytes() {
+    return totalDeletedBytes;
+  }
+
   public boolean hasRetainedMessages(int queueId) {
     return getElement(visibleEndPositions, queueId, 0) > getExpiredPosition(queueId)
         && indexStore.ownsRow(queueId);
@@ -613,6 +619,8 @@ public final class QueueTable implements BrokerComponent {
       topics[row] = null;
       visibleEndPositions[row] = 0;
       openedPositions[row] = 0;
+      totalDeletedBytes += publishedBytes[row];
+      publishedBytes[row] = 0;
       if (context.log().getFormatVersion() >= FormatVersion.V3) {
         offsetEpochs.recordEndOffset(indexStore.getEndOffset(queueId));
       }

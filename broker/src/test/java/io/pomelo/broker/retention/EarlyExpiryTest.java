@@ -162,6 +162,19 @@ class EarlyExpiryTest {
   }
 
   @Test
+  void deletedTopicFreesItsSpaceBehindMoreLiveMessagesThanItHad() {
+    brokers.sendTraffic(0.35);
+    sendOrders(0.1);
+    MemoryFileSystem disk = group.awaitLeader().getFileSystem();
+    long expectedBytes = disk.getUsedBytes() - BUDGET_BYTES / 15;
+
+    deleteTopic(orders);
+
+    group.runUntil("the space is free", 60_000, () -> disk.getUsedBytes() < expectedBytes);
+    assertHistoryShare(0.35);
+  }
+
+  @Test
   void deletedTopicFreesItsSpaceOnANodeThatRestartsMeanwhile() {
     brokers.sendTraffic(0.03);
     sendOrders(0.4);

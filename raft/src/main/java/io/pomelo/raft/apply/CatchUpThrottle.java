@@ -77,9 +77,11 @@ public final class CatchUpThrottle {
     return isReleasePending && disk.isAtBudget();
   }
 
+  /** An idle group counts as committing, because nothing waits for this follower. */
   private boolean isGroupCommitting() {
     long nowMs = context.getTimeMs();
-    if (positions.getGroupCommitPosition() > groupCommitPosition) {
+    if (positions.getGroupCommitPosition() > groupCommitPosition
+        || positions.isLeaderLogCommitted()) {
       groupCommitPosition = positions.getGroupCommitPosition();
       groupCommitTimeMs = nowMs;
     }

@@ -13,6 +13,8 @@ import io.pomelo.storage.log.LogPoint;
  * @param catchUpPosition the lowest position that a lagging follower still needs
  * @param completedRestoreId the follower's restore id, once it may vote again
  * @param isResponseRequired false if the follower responds only when it has news
+ * @param isLogCommitted whether the leader's whole log is committed, so that no commit waits for
+ *     this follower; false below format version 4
  * @param entries whole entries without padding; they extend to the end of the message
  */
 public record AppendRequest(
@@ -23,8 +25,12 @@ public record AppendRequest(
     long catchUpPosition,
     long completedRestoreId,
     boolean isResponseRequired,
+    boolean isLogCommitted,
     ByteBuf entries)
     implements PeerMessage {
+  private static final int RESPONSE_REQUIRED = 1;
+  private static final int LOG_COMMITTED = 2;
+
   @Override
   public MessageType getType() {
     return MessageType.APPEND_REQUEST;
@@ -39,7 +45,8 @@ public record AppendRequest(
         .writeLong(startPosition)
         .writeLong(catchUpPosition)
         .writeLong(completedRestoreId)
-        .writeBoolean(isResponseRequired);
+        .writeByte(
+            (isResponseRequired ? RESPONSE_REQUIRED : 0) | (isLogCommitted ? LOG_COMMITTED : 0));
   }
 
   static AppendRequest decode(ByteBuf source) {
@@ -50,7 +57,8 @@ public record AppendRequest(
         source.readLong(),
         source.readLong(),
         source.readLong(),
-        source.readBoolean(),
+        (source.getByte(source.readerIndex()) & RESPONSE_REQUIRED) != 0,
+        (source.readByte() & LOG_COMMITTED) != 0,
         source.readSlice(source.readableBytes()));
   }
 }

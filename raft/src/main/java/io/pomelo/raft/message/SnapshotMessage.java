@@ -10,8 +10,18 @@ import java.util.List;
  * holds only committed state, so these messages are valid in any term.
  */
 public sealed interface SnapshotMessage extends PeerMessage {
-  /** Asks for a checkpoint that needs no log below {@code logStartPosition}. */
-  record ManifestRequest(long logStartPosition) implements SnapshotMessage {
+  /**
+   * Asks for a checkpoint that needs no log below {@code logStartPosition}.
+   *
+   * @param firstIndex if positive, the receiver has that many files of the manifest {@code
+   *     snapshotId}, and asks for the rest
+   */
+  record ManifestRequest(long logStartPosition, long snapshotId, int firstIndex)
+      implements SnapshotMessage {
+    public ManifestRequest(long logStartPosition) {
+      this(logStartPosition, 0, 0);
+    }
+
     @Override
     public MessageType getType() {
       return MessageType.MANIFEST_REQUEST;
@@ -20,10 +30,16 @@ public sealed interface SnapshotMessage extends PeerMessage {
     @Override
     public void encode(ByteBuf target) {
       target.writeLong(logStartPosition);
+      if (firstIndex > 0) {
+        target.writeLong(snapshotId).writeInt(firstIndex);
+      }
     }
 
     static ManifestRequest decode(ByteBuf source) {
-      return new ManifestRequest(source.readLong());
+      long logStartPosition = source.readLong();
+      return source.isReadable()
+          ? new ManifestRequest(logStartPosition, source.readLong(), source.readInt())
+          : new ManifestRequest(logStartPosition);
     }
   }
 

@@ -207,6 +207,7 @@ public final class Replicator {
             positions.getCatchUpPosition(),
             progress == null ? MessageHeader.NOT_RESTORED : progress.getCompletedRestoreId(),
             isHeartbeatDue,
+            positions.canAnnounceCommittedLog(),
             entries));
   }
 

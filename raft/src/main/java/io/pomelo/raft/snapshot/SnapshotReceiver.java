@@ -63,6 +63,7 @@ public final class SnapshotReceiver {
   private final Map<Integer, List<CheckpointFile>> manifestParts = new TreeMap<>();
 
   private long partialSnapshotId;
+  private long partialLogStartPosition;
   private long nextRequestTimeMs;
   private long retryIntervalMs = RETRY_INTERVAL_MS;
 
@@ -129,8 +130,19 @@ public final class SnapshotReceiver {
     if (leaderId != GroupView.NO_NODE
         && (isProbingSender || lagBytes <= context.options().maxInflightBytes())
         && context.getTimeMs() >= nextRequestTimeMs) {
-      sendRequest(leaderId, new ManifestRequest(log.getStartPosition()));
+      sendRequest(leaderId, createManifestRequest());
     }
+  }
+
+  private ManifestRequest createManifestRequest() {
+    int firstIndex = 0;
+    // The log may have lost a prefix that the partly received checkpoint needs.
+    if (log.getStartPosition() == partialLogStartPosition) {
+      while (!manifestParts.getOrDefault(firstIndex, List.of()).isEmpty()) {
+        firstIndex += manifestParts.getOrDefault(firstIndex, List.of()).size();
+      }
+    }
+    return new ManifestRequest(log.getStartPosition(), partialSnapshotId, firstIndex);
   }
 
   /** With a log from position 0, an empty state would replay that instead of being rebuilt. */
@@ -197,6 +209,7 @@ public final class SnapshotReceiver {
     Manifest content = part.content();
     if (content.snapshotId() != partialSnapshotId) {
       partialSnapshotId = content.snapshotId();
+      partialLogStartPosition = log.getStartPosition();
       manifestParts.clear();
     }
     manifestParts.put(part.firstIndex(), content.files());

@@ -30,7 +30,11 @@ public final class SnapshotSender {
   /** Leaves room in a peer frame of 16 MiB. Earlier releases accept only whole manifests. */
   private static final int MAX_MANIFEST_BYTES = (16 << 20) - (64 << 10);
 
-  private record Transfer(long snapshotId, long checkpointNumber, SnapshotFiles files) {}
+  private record Transfer(Manifest manifest, long checkpointNumber, SnapshotFiles files) {
+    long snapshotId() {
+      return manifest.snapshotId();
+    }
+  }
 
   private final ReplicaContext context;
   private final PeerMessenger messenger;
@@ -53,6 +57,14 @@ public final class SnapshotSender {
   }
 
   public void handleManifestRequest(int receiverId, ManifestRequest request) {
+    Transfer previous = transfersByNodeId.get(receiverId);
+    if (request.firstIndex() > 0
+        && previous != null
+        && previous.snapshotId() == request.snapshotId()
+        && request.firstIndex() < previous.manifest().files().size()) {
+      sendManifest(receiverId, previous, request.firstIndex());
+      return;
+    }
     CheckpointPositions positions = checkpointer.getNewestPositions();
     if (positions.retainedPosition() < request.logStartPosition()) {
       // The receiver copied its log from another leader, which had a newer checkpoint or had
@@ -63,13 +75,22 @@ public final class SnapshotSender {
     List<CheckpointFile> files = checkpointer.listFilesForTransfer();
     Transfer transfer =
         new Transfer(
-            context.environment().random().nextLong(),
+            new Manifest(
+                context.environment().random().nextLong(),
+                positions.applied().endPosition(),
+                files),
             checkpointer.getNewestNumber(),
             new SnapshotFiles(context.environment().fileSystem(), directory, files));
     transfersByNodeId.put(receiverId, transfer);
+    sendManifest(receiverId, transfer, 0);
+  }
+
+  /** The connection drops the parts that exceed its buffer, and the receiver asks for them. */
+  private void sendManifest(int receiverId, Transfer transfer, int startIndex) {
     checkpointer.pinCheckpoint(transfer.checkpointNumber());
-    long appliedPosition = positions.applied().endPosition();
-    int firstIndex = 0;
+    List<CheckpointFile> files = transfer.manifest().files();
+    long appliedPosition = transfer.manifest().appliedPosition();
+    int firstIndex = startIndex;
     do {
       int endIndex = findPartEnd(files, firstIndex);
       Manifest part =

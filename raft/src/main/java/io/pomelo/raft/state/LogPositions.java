@@ -1,5 +1,6 @@
 package io.pomelo.raft.state;
 
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.raft.config.ReplicaOptions;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.storage.log.CommitLog;
@@ -13,6 +14,7 @@ public final class LogPositions {
   private long leaderCommitPosition;
   private long leaderStartPosition;
   private long catchUpPosition;
+  private boolean isLeaderLogCommitted;
   private long maxReportedPosition = Long.MAX_VALUE;
 
   public LogPositions(CommitLog log, ReplicaOptions options, GroupView group) {
@@ -26,6 +28,17 @@ public final class LogPositions {
     leaderCommitPosition = Math.max(leaderCommitPosition, request.commitPosition());
     leaderStartPosition = request.startPosition();
     catchUpPosition = request.catchUpPosition();
+    isLeaderLogCommitted = request.isLogCommitted();
+  }
+
+  /** Returns the leader's value of {@link AppendRequest#isLogCommitted}. */
+  public boolean canAnnounceCommittedLog() {
+    return commitPosition >= log.getEndPosition() && group.getFormatVersion() >= FormatVersion.V4;
+  }
+
+  /** Returns the last {@link AppendRequest#isLogCommitted} that this follower has received. */
+  public boolean isLeaderLogCommitted() {
+    return isLeaderLogCommitted;
   }
 
   /** Returns the end of the local entries that are known to be committed. */

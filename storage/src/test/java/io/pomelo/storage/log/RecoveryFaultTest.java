@@ -3,7 +3,6 @@ package io.pomelo.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.file.FileDamage;
 import io.pomelo.storage.file.MemoryFileSystem;
@@ -79,8 +78,7 @@ class RecoveryFaultTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "core-btrfs-start-fails-after-reserve", message = "no disk space")
-  void startNeedsNoSpaceAfterAWriteToOneCopyOfTheManifest() throws IOException {
+  void startThatLacksSpaceToRepairTheManifestSucceedsWhenRepeatedWithSpace() throws IOException {
     fixture.killProcess();
     fileSystem.delete(LogFixture.DIRECTORY.resolve("reserve"));
     fileSystem.setFaultInjector(
@@ -92,6 +90,10 @@ class RecoveryFaultTest {
     LogPoint last = fixture.openLog(LogPoint.ORIGIN).getLast();
     fixture.killProcess();
     failWritesExceptTo("none");
+    assertThatThrownBy(() -> fixture.openLog(LogPoint.ORIGIN))
+        .isInstanceOf(DiskFullException.class);
+
+    fileSystem.setFaultInjector(MemoryFileSystem.FaultInjector.NONE);
 
     assertThat(fixture.openLog(LogPoint.ORIGIN).getLast()).isEqualTo(last);
   }

@@ -7,6 +7,7 @@ import io.pomelo.broker.retention.measurement.DiskMeter;
 import io.pomelo.broker.retention.measurement.LiveRecords;
 import io.pomelo.broker.retention.policy.DiskPolicy;
 import io.pomelo.broker.retention.space.DiskUsage;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
@@ -47,8 +48,12 @@ public final class CompactionService implements BrokerComponent {
    */
   private static final long DELETION_PASS_DELAY_MS = 10_000;
 
-  /** Without a shortage, such a pass copies at most as much as it frees. */
-  private static final double DELETION_COPY_COST = 1;
+  /**
+   * Without a shortage, such a pass copies at most as much as it frees, or this multiple of it if
+   * the deleted topics held {@link #MIN_FREED_SHARE} of the retained bytes. Only their size
+   * justifies that cost, since a pass frees padding too.
+   */
+  private static final int LARGE_DELETION_COPY_FACTOR = 64;
 
   /** Local: the position of a deletion whose pass this replica has not finished. */
   private static final String DELETION_SECTION = "deletion-pass";
@@ -82,6 +87,10 @@ public final class CompactionService implements BrokerComponent {
   private long finalDeletionPassMs;
 
   private long deletionPosition;
+
+  /** The records of the topics whose deletion awaits its pass. */
+  private long deletedBytes;
+
   private boolean followsDeletion;
   private long nextCheckMs;
   private long releasedPosition;
@@ -107,10 +116,14 @@ public final class CompactionService implements BrokerComponent {
     passEndMs = nextCheckMs;
     nextRequiredPassMs = nextCheckMs;
     liveRecords.addDeletionListener(
-        () -> scheduleDeletionPass(context.dispatcher().getCommandPosition()));
+        byteCount -> {
+          deletedBytes += byteCount;
+          scheduleDeletionPass(context.dispatcher().getCommandPosition());
+        });
     ByteBuf section = checkpoint.getSection(DELETION_SECTION);
     if (section != null) {
       scheduleDeletionPass(section.readLong());
+      deletedBytes = section.isReadable() ? section.readLong() : 0;
     }
     releaseTimeMs = nextCheckMs - RECENT_RELEASE_MS;
   }
@@ -160,7 +173,15 @@ public final class CompactionService implements BrokerComponent {
   public void captureCheckpoint(CheckpointBuilder builder) {
     store.captureCheckpoint(builder, context.dispatcher().getCommandPosition());
     if (deletionPassMs != NO_PASS || (pass != null && followsDeletion)) {
-      context.addSection(builder, DELETION_SECTION, target -> target.writeLong(deletionPosition));
+      context.addSection(
+          builder,
+          DELETION_SECTION,
+          target -> {
+            target.writeLong(deletionPosition);
+            if (context.log().getFormatVersion() >= FormatVersion.V4) {
+              target.writeLong(deletedBytes);
+            }
+          });
     }
   }
 
@@ -196,7 +217,11 @@ public final class CompactionService implements BrokerComponent {
     } else if (nowMs >= deletionPassMs && !needsCheckpoint()) {
       deletionPassMs = nowMs < finalDeletionPassMs ? nowMs + DELETION_PASS_DELAY_MS : NO_PASS;
       followsDeletion = true;
-      startPass(deletionPosition, DELETION_COPY_COST, nowMs);
+      boolean isDeletionLarge = deletedBytes > (long) (meter.getRetainedBytes() * MIN_FREED_SHARE);
+      startPass(
+          deletionPosition,
+          isDeletionLarge ? 1.0 / LARGE_DELETION_COPY_FACTOR : DiskPolicy.BASE_COPY_COST,
+          nowMs);
     } else if (store.getDiskBytes() > 0
         && appliedPosition != maintainedPosition
         && nowMs - passEndMs >= MAINTENANCE_DELAY_FACTOR * computeDelayMs()) {
@@ -257,6 +282,9 @@ public final class CompactionService implements BrokerComponent {
           store.getDiskBytes());
     } else {
       diskUsage.endCopy();
+      if (deletionPassMs == NO_PASS) {
+        deletedBytes = 0;
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.storage.compaction.CompactedStore;
 import io.pomelo.storage.compaction.ReferenceScan;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * The records that the broker references: held messages, pending timers and unexpired index
@@ -56,8 +57,14 @@ public final class LiveRecords {
     return releasedPosition;
   }
 
-  public void addDeletionListener(Runnable listener) {
-    queues.addDeletionListener(_ -> listener.run());
+  /** {@code listener} receives the bytes that the topic has received since this replica's start. */
+  public void addDeletionListener(LongConsumer listener) {
+    long[] reportedBytes = {queues.getTotalDeletedBytes()};
+    queues.addDeletionListener(
+        _ -> {
+          listener.accept(queues.getTotalDeletedBytes() - reportedBytes[0]);
+          reportedBytes[0] = queues.getTotalDeletedBytes();
+        });
   }
 
   public CompactedStore getCompactedStore() {
