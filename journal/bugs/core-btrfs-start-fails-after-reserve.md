@@ -6,6 +6,7 @@
 - **Fix:** Without a reserve, an intact log opens with its previous manifest. Its entries are readable, but count as durable only once the new write epoch is stored,
   which waits for space like any other write. A mirrored file with equal copies postpones its rewrite to its next change.
 - **Test:** `RecoveryFaultTest#startNeedsNoSpaceOnceTheReserveIsUsedUp`, an expected failure before, and `FullVolumeStartTest`. Both use a simulated file system; the fix was not run on btrfs.
-- **Open, without an attempt:** A start still needs space if it has something to repair, such as a write that stopped between the two copies of a file. The newer copy may then exist only in the
-  page cache, and only writing it again makes it durable. `RecoveryFaultTest#startNeedsNoSpaceAfterAWriteToOneCopyOfTheManifest` is expected to fail.
+- **A start that must repair:** A write may have stopped between the two copies of a file. The newer copy may then exist only in the page cache, and only writing it again makes it durable,
+  so no start can do without space. The process now logs a warning, waits until a probe file can be written, and repeats the start. `StartRetryTest` covers the wait, and
+  `RecoveryFaultTest#startThatLacksSpaceToRepairTheManifestSucceedsWhenRepeatedWithSpace` the repetition. It replaces an expected failure that demanded a start without space. Neither was run on btrfs.
 - **Cost:** None.

@@ -7,4 +7,5 @@
 - **Test:** `SnapshotTest#manifestAboveTheFrameLimitIsTransferred`.
 - **Elsewhere:** The response to `DESCRIBE_CHECKPOINT`, which a backup needs, was one frame too, and now has pages. `#checkpointAboveTheFrameLimitIsDescribedToATool` was an expected failure before.
   No backup of so many files was run.
-- **Limit, by reading and not tried:** A peer connection drops what exceeds 64 MiB of unsent bytes. That is about 2.4 million files, or six for each of the 400,000 queues that a group may have.
+- **Above the peer buffer:** A connection drops what exceeds 64 MiB of unsent bytes, about 2.4 million files, and each retry began a new manifest. A receiver now asks for the rest of the same one.
+  The test's first case delivers one part for each request. A sender of 0.3.0 ignores the added fields, so the request has them at any format version, which an empty replica does not know.
