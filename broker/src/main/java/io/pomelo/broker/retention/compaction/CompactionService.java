@@ -7,7 +7,6 @@ import io.pomelo.broker.retention.measurement.DiskMeter;
 import io.pomelo.broker.retention.measurement.LiveRecords;
 import io.pomelo.broker.retention.policy.DiskPolicy;
 import io.pomelo.broker.retention.space.DiskUsage;
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
@@ -123,7 +122,6 @@ public final class CompactionService implements BrokerComponent {
     ByteBuf section = checkpoint.getSection(DELETION_SECTION);
     if (section != null) {
       scheduleDeletionPass(section.readLong());
-      deletedBytes = section.isReadable() ? section.readLong() : 0;
     }
     releaseTimeMs = nextCheckMs - RECENT_RELEASE_MS;
   }
@@ -173,15 +171,7 @@ public final class CompactionService implements BrokerComponent {
   public void captureCheckpoint(CheckpointBuilder builder) {
     store.captureCheckpoint(builder, context.dispatcher().getCommandPosition());
     if (deletionPassMs != NO_PASS || (pass != null && followsDeletion)) {
-      context.addSection(
-          builder,
-          DELETION_SECTION,
-          target -> {
-            target.writeLong(deletionPosition);
-            if (context.log().getFormatVersion() >= FormatVersion.V4) {
-              target.writeLong(deletedBytes);
-            }
-          });
+      context.addSection(builder, DELETION_SECTION, target -> target.writeLong(deletionPosition));
     }
   }
 
