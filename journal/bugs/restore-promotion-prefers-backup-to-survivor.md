@@ -7,3 +7,6 @@
 - **Fix:** Votes, `DESCRIBE_LOG` and the promotion ignore that entry. Beside a running member of the controller, restored members start empty and elect it unanimously.
   The winner of such an election lists their new directories as voters, since it could otherwise commit nothing.
 - **Test:** `PartialRestoreTest#promotionPrefersTheSurvivorToAnOlderBackup` and `#oneSurvivingMemberLeadsTheController`.
+- **Not a bug:** Two nodes that were restored beside a twice-promoted survivor were once seen to elect no leader. That is intended: they have new directory ids and an older log, so neither side
+  votes for the other. `cluster health` advises the promotion, which continues from the survivor's log.
+  `PartialRestoreTest#nodesThatAreRestoredBesideATwicePromotedSurvivorContinueFromItsLog` checks that, with the survivor running and stopped during the restore.
