@@ -23,6 +23,7 @@ import io.pomelo.broker.migration.SealMigration;
 import io.pomelo.broker.move.MoveService;
 import io.pomelo.broker.producer.ProducerService;
 import io.pomelo.broker.producer.SessionTable;
+import io.pomelo.broker.producer.attempt.AttemptHistory;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.queue.RelocatedRecords;
 import io.pomelo.broker.retention.compaction.CompactionService;
@@ -168,6 +169,7 @@ public final class Broker implements StateMachine, RequestHandler {
     SubscriptionMover subscriptionMover = new SubscriptionMover(context, consumers);
     migration = new SealMigration(context, queues, transactions, timers, consumers);
     sessions = new SessionTable(context, checkpoint, transactions);
+    AttemptHistory attempts = new AttemptHistory(context, checkpoint, queues, transactions);
     liveRecords = new LiveRecords(dispatcher, transactions, timers, queues, compacted);
     diskUsage = new DiskUsage(context, queues, timers, liveRecords);
     compaction = new CompactionService(context, checkpoint, compacted, liveRecords, diskUsage);
@@ -217,10 +219,12 @@ public final class Broker implements StateMachine, RequestHandler {
             timers,
             transactions,
             sessions,
+            attempts,
             backlog,
             new ProducerService(
                 context,
                 sessions,
+                attempts,
                 queues,
                 timers,
                 transactions,

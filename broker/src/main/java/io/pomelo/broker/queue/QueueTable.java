@@ -102,6 +102,7 @@ public final class QueueTable implements BrokerComponent {
   private int rowLimit;
   private long totalPublishedBytes;
   private long accountedLayoutBytes;
+  private long totalDeletedBytes;
   private long nextDiscardMs = Long.MIN_VALUE;
   private long capturedMetadataVersion;
   private long lowestRecordPosition = Long.MAX_VALUE;
@@ -531,6 +532,11 @@ public final class QueueTable implements BrokerComponent {
     return totalPublishedBytes;
   }
 
+  /** Returns the part of {@link #getTotalPublishedBytes} whose queues were deleted. */
+  public long getTotalDeletedBytes() {
+    return totalDeletedBytes;
+  }
+
   public boolean hasRetainedMessages(int queueId) {
     return getElement(visibleEndPositions, queueId, 0) > getExpiredPosition(queueId)
         && indexStore.ownsRow(queueId);
@@ -873,6 +879,8 @@ public final class QueueTable implements BrokerComponent {
       topics[row] = null;
       visibleEndPositions[row] = 0;
       openedPositions[row] = 0;
+      totalDeletedBytes += publishedBytes[row];
+      publishedBytes[row] = 0;
       if (context.log().getFormatVersion() >= FormatVersion.V3) {
         offsetEpochs.recordEndOffset(indexStore.getEndOffset(queueId));
       }

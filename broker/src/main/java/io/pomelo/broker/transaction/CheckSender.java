@@ -28,6 +28,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.collections.LongHashSet;
 import org.slf4j.Logger;
@@ -72,6 +73,7 @@ final class CheckSender {
   private final OpenTransactions transactions;
   private final TransactionDescriber describer;
   private final CheckSchedule schedule;
+  private final LongPredicate isSuppressed;
   private final Map<String, ProducerGroup> groups = new HashMap<>();
 
   /** The groups for which each connection has credits. */
@@ -92,7 +94,9 @@ final class CheckSender {
       Clock clock,
       GroupRequests peers,
       OpenTransactions transactions,
-      TransactionDescriber describer) {
+      TransactionDescriber describer,
+      LongPredicate isSuppressed) {
+    this.isSuppressed = isSuppressed;
     this.clock = clock;
     this.peers = peers;
     this.transactions = transactions;
@@ -261,6 +265,9 @@ final class CheckSender {
       } else if (transaction != NO_ROW && !mayCheck(connection.getPrincipal(), transaction)) {
         hasDeniedCheck = true;
         group.duePositions.addLong(transactions.getPosition(transaction));
+      } else if (transaction != NO_ROW
+          && isSuppressed.test(transactions.getPosition(transaction))) {
+        schedule.scheduleNextCheck(transaction, nowNanos, /* longOpen= */ false);
       } else if (transaction != NO_ROW) {
         transactions.setCheckCount(transaction, transactions.getCheckCount(transaction) + 1);
         schedule.scheduleNextCheck(transaction, nowNanos, getAgeMs(transaction) >= LONG_OPEN_MS);

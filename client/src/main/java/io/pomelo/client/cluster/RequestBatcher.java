@@ -11,10 +11,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Combines idempotent items that each concern one stored record, such as transaction decisions,
@@ -24,8 +26,9 @@ import java.util.function.Function;
  * group is removed, the item continues in separate requests, so that it delays no other.
  *
  * @param <T> the type of an item
+ * @param <R> the type of its result
  */
-public final class RequestBatcher<T> {
+public final class RequestBatcher<T, R> {
   private static final int MAX_REQUESTS_IN_FLIGHT = 2;
 
   /** An item's timeout is reported at most this late. */
@@ -33,20 +36,26 @@ public final class RequestBatcher<T> {
 
   private static final Duration FORWARDING_RETRY_DELAY = Duration.ofMillis(50);
 
-  private record PendingItem<T>(
-      MessageId recordId, T item, long deadlineNanos, Callback<ErrorCode> callback) {}
+  private record PendingItem<T, R>(
+      MessageId recordId, T item, long deadlineNanos, Callback<R> callback) {}
 
   /** {@code groupId} receives the items, which have ids of {@code originGroupId}. */
   private record QueueKey(int groupId, int originGroupId, boolean isForwarded) {}
 
   private final ClusterClient cluster;
   private final int maxItemCount;
-  private final Function<List<T>, Call<List<ErrorCode>>> callFactory;
-  private final BiFunction<Integer, List<T>, Call<List<ErrorCode>>> forwardedCallFactory;
+  private final Function<List<T>, Call<List<R>>> callFactory;
+  private final @Nullable BiFunction<Integer, List<T>, Call<List<R>>> forwardedCallFactory;
   private final Map<QueueKey, GroupQueue> queues = new HashMap<>();
 
   /** Saves each further id of a removed group a metadata request. */
   private final Set<Integer> absentGroupIds = new HashSet<>();
+
+  /** Creates a batcher whose items go only to the group of their id. */
+  public RequestBatcher(
+      ClusterClient cluster, int maxItemCount, Function<List<T>, Call<List<R>>> callFactory) {
+    this(cluster, maxItemCount, callFactory, null);
+  }
 
   /**
    * Both factories build a call whose response has one result per item, in order. {@code
@@ -56,8 +65,8 @@ public final class RequestBatcher<T> {
   public RequestBatcher(
       ClusterClient cluster,
       int maxItemCount,
-      Function<List<T>, Call<List<ErrorCode>>> callFactory,
-      BiFunction<Integer, List<T>, Call<List<ErrorCode>>> forwardedCallFactory) {
+      Function<List<T>, Call<List<R>>> callFactory,
+      @Nullable BiFunction<Integer, List<T>, Call<List<R>>> forwardedCallFactory) {
     this.forwardedCallFactory = forwardedCallFactory;
     this.cluster = cluster;
     this.maxItemCount = maxItemCount;
@@ -65,7 +74,7 @@ public final class RequestBatcher<T> {
   }
 
   /** Sends {@code item} to the group of {@code recordId}. Any thread may call this. */
-  public CompletableFuture<ErrorCode> submitItem(MessageId recordId, T item) {
+  public CompletableFuture<R> submitItem(MessageId recordId, T item) {
     long deadlineNanos = getNowNanos() + cluster.getRequestTimeout().toNanos();
     return cluster.submitOperation(
         callback ->
@@ -85,7 +94,7 @@ public final class RequestBatcher<T> {
                         callback::onFailure)));
   }
 
-  private void enqueueItem(ClusterMetadata metadata, PendingItem<T> item) {
+  private void enqueueItem(ClusterMetadata metadata, PendingItem<T, R> item) {
     MessageId recordId = item.recordId();
     if (recordId.belongsTo(metadata)) {
       queues
@@ -107,7 +116,11 @@ public final class RequestBatcher<T> {
   }
 
   /** Picks a group at random, so that repeated attempts pass an unavailable one. */
-  private void forwardItem(PendingItem<T> item) {
+  private void forwardItem(PendingItem<T, R> item) {
+    if (forwardedCallFactory == null) {
+      failWithoutGroup(item);
+      return;
+    }
     List<GroupMetadata> groups = cluster.getMetadataCache().getMetadata().getGroups();
     int groupId = groups.get(cluster.getRuntime().getRandom().nextInt(groups.size())).groupId();
     queues
@@ -117,14 +130,20 @@ public final class RequestBatcher<T> {
         .addItem(item);
   }
 
-  private void completeItem(PendingItem<T> item, ErrorCode result) {
+  private void completeItem(PendingItem<T, R> item, R result) {
     boolean isUnknown =
         result == ErrorCode.TRANSACTION_NOT_FOUND || result == ErrorCode.TIMER_NOT_FOUND;
     if (isUnknown && !item.recordId().belongsTo(cluster.getMetadataCache().getMetadata())) {
       failWithoutGroup(item);
     } else if (result != ErrorCode.REPLICA_UNAVAILABLE) {
       item.callback().onResponse(result);
-    } else if (item.deadlineNanos() - getNowNanos() > FORWARDING_RETRY_DELAY.toNanos()) {
+    } else {
+      retryItem(item);
+    }
+  }
+
+  private void retryItem(PendingItem<T, R> item) {
+    if (item.deadlineNanos() - getNowNanos() > FORWARDING_RETRY_DELAY.toNanos()) {
       cluster.getRuntime().schedule(FORWARDING_RETRY_DELAY, () -> forwardItem(item));
     } else {
       item.callback()
@@ -138,7 +157,7 @@ public final class RequestBatcher<T> {
     }
   }
 
-  private void failWithoutGroup(PendingItem<T> item) {
+  private void failWithoutGroup(PendingItem<T, R> item) {
     item.callback()
         .onFailure(
             new RequestException(
@@ -158,7 +177,7 @@ public final class RequestBatcher<T> {
   private final class GroupQueue {
     private final QueueKey key;
     private final LeaderChannel leader;
-    private final ArrayDeque<PendingItem<T>> items = new ArrayDeque<>();
+    private final ArrayDeque<PendingItem<T, R>> items = new ArrayDeque<>();
     private int requestsInFlight;
 
     GroupQueue(QueueKey key) {
@@ -166,13 +185,13 @@ public final class RequestBatcher<T> {
       leader = cluster.getGroupLeader(key.groupId());
     }
 
-    Call<List<ErrorCode>> createCall(List<T> batch) {
+    Call<List<R>> createCall(List<T> batch) {
       return key.isForwarded()
-          ? forwardedCallFactory.apply(key.originGroupId(), batch)
+          ? Objects.requireNonNull(forwardedCallFactory).apply(key.originGroupId(), batch)
           : callFactory.apply(batch);
     }
 
-    void addItem(PendingItem<T> item) {
+    void addItem(PendingItem<T, R> item) {
       if (items.isEmpty()) {
         leader.runWithNextRequest(this::sendRequests);
       }
@@ -181,7 +200,7 @@ public final class RequestBatcher<T> {
 
     private void sendRequests() {
       while (!items.isEmpty() && requestsInFlight < MAX_REQUESTS_IN_FLIGHT) {
-        List<PendingItem<T>> batch = new ArrayList<>();
+        List<PendingItem<T, R>> batch = new ArrayList<>();
         while (!items.isEmpty() && batch.size() < maxItemCount) {
           batch.add(items.remove());
         }
@@ -200,16 +219,16 @@ public final class RequestBatcher<T> {
    * A request lasts until the deadline of its last item, and earlier items time out meanwhile. With
    * the first item's deadline, every request after a long outage would time out in flight.
    */
-  private final class BatchRequest implements Callback<List<ErrorCode>> {
+  private final class BatchRequest implements Callback<List<R>> {
     private final GroupQueue queue;
-    private final List<PendingItem<T>> items;
+    private final List<PendingItem<T, R>> items;
     private final long deadlineNanos;
-    private final RetryingRequest<List<ErrorCode>> request;
+    private final RetryingRequest<List<R>> request;
 
     /** The items before this index have their outcome. */
     private int completedCount;
 
-    BatchRequest(GroupQueue queue, List<PendingItem<T>> items) {
+    BatchRequest(GroupQueue queue, List<PendingItem<T, R>> items) {
       this.queue = queue;
       this.items = items;
       // A forwarded item may be older than those before it.
@@ -234,7 +253,7 @@ public final class RequestBatcher<T> {
     }
 
     @Override
-    public void onResponse(List<ErrorCode> results) {
+    public void onResponse(List<R> results) {
       if (results.size() != items.size()) {
         onFailure(
             new RequestException(
@@ -252,10 +271,11 @@ public final class RequestBatcher<T> {
     @Override
     public void onFailure(RequestException failure) {
       while (completedCount < items.size()) {
-        PendingItem<T> item = items.get(completedCount++);
+        PendingItem<T, R> item = items.get(completedCount++);
         if (failure.getErrorCode() == ErrorCode.GROUP_NOT_FOUND) {
-          completeItem(item, ErrorCode.REPLICA_UNAVAILABLE);
-        } else if (failure.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST) {
+          retryItem(item);
+        } else if (failure.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST
+            && queue.key.isForwarded()) {
           // Release 0.3.0 removes a group only after its last transaction and timer have ended.
           failWithoutGroup(item);
         } else {
@@ -267,7 +287,7 @@ public final class RequestBatcher<T> {
 
     private void expireItems() {
       while (completedCount < items.size()) {
-        PendingItem<T> item = items.get(completedCount);
+        PendingItem<T, R> item = items.get(completedCount);
         if (deadlineNanos - item.deadlineNanos() <= DEADLINE_TOLERANCE.toNanos()) {
           return;
         }

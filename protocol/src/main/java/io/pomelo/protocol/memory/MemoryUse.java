@@ -17,6 +17,7 @@ public enum MemoryUse {
   SESSIONS(32, "the producer sessions", "close producers"),
   TRANSACTIONS(16, "the open transactions", "decide transactions"),
   WAITING_MESSAGES(16, "the messages behind open transactions", "decide transactions"),
+  SEND_ATTEMPTS(16, "the attempts and recalls of RocketMQ clients' timers", "send fewer timers"),
   MOVES(16, "the state of moving shards", "wait for other moves");
 
   /** The budget of a group that has not replicated one yet. It limits nothing. */

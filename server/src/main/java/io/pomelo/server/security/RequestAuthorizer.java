@@ -97,7 +97,6 @@ public final class RequestAuthorizer {
       case RELAY -> () -> {};
       case REPORT_CLIENT_HOSTS,
           GET_CLIENT_HOSTS,
-          CONFIRM_TIMER_SEND,
           LIST_GRPC_PRODUCERS,
           CALL_GRPC_ADAPTER,
           REPORT_PULL_DELAY ->
@@ -117,6 +116,8 @@ public final class RequestAuthorizer {
           CHECK_NEW_CONSUMER,
           PRODUCE_BEFORE,
           PRODUCE_ATTEMPTS,
+          REPORT_ATTEMPTS,
+          RECALL_ATTEMPTS,
           REPORT_MEMBERS ->
           this::denyRequest;
       case READ_HISTORY_INDEX, READ_HISTORY_MESSAGES, FIND_HISTORY_OFFSET, LIST_NEEDED_HISTORY ->
