@@ -760,7 +760,10 @@ public final class QueueTable implements BrokerComponent {
   /** Gives a queue that {@link #openRow} has just opened the messages of its parts. */
   void adoptLayout(int queueId) {
     QueueLayout layout = indexStore.getLayout(queueId);
-    if (!layout.parts().isEmpty()) {
+    if (layout.parts().isEmpty()) {
+      // A restart does the same, and must find the layout unchanged.
+      indexStore.discardBefore(queueId, getExpiredPosition(queueId));
+    } else {
       expiredPositions[QueueIds.getRow(queueId)] = layout.expiredPosition();
       visibleEndPositions[QueueIds.getRow(queueId)] = layout.getVisibleEndPosition();
     }
