@@ -44,7 +44,7 @@ public record MessageId(int clusterPrefix, int groupId, long position) {
     return isOfCluster(metadata) && metadata.getTopology().findGroup(groupId) != null;
   }
 
-  boolean isOfCluster(ClusterMetadata metadata) {
+  public boolean isOfCluster(ClusterMetadata metadata) {
     return clusterPrefix == getPrefix(metadata.getClusterId());
   }
 

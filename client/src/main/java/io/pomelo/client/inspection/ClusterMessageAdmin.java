@@ -178,7 +178,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
           ErrorCode.INVALID_ARGUMENT,
           "message id '" + messageId + "' does not have the form CLUSTER-GROUP-POSITION");
     }
-    if (!id.belongsTo(view.getMetadata())) {
+    if (!id.isOfCluster(view.getMetadata())) {
       throw MessageLookup.newNotFoundException(id, "the id belongs to another cluster");
     }
     return new MessageLookup(requests, view, id, consumerGroup, maxBodyBytes).findMessage();

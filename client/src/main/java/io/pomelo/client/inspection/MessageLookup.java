@@ -55,6 +55,7 @@ final class MessageLookup {
       groupIds.add(id.groupId());
     }
     groupIds.addAll(view.getMetadata().getShards().listLaterOwners(id.groupId()));
+    reason = groupIds.isEmpty() ? "the id belongs to another cluster" : null;
   }
 
   static PomeloException newNotFoundException(MessageId id, String reason) {

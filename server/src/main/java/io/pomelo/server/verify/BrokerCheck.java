@@ -200,7 +200,7 @@ final class BrokerCheck {
         && replayedEntry.getFirstOffset() >= firstComparedOffsets[row]) {
       replayedDigests.addEntry(row, replayedEntry, 0);
     }
-    index.discardBefore(queueId, visiblePosition + 1);
+    index.getStoredRows().expireOwnEntries(row, visiblePosition + 1);
     messagesSinceCheckpoint++;
   }
 

@@ -6,6 +6,7 @@ import io.pomelo.server.config.NodeConfig;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.log.ReferenceChecksum;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -109,7 +110,10 @@ final class GroupHistory {
               entries.getSize(index),
               entries.getChecksum(index),
               entries.getTagHash(index),
-              entries.getStoredKeyHash(index),
+              // A split queue completes the hash of an old entry from its record.
+              entries.getChecksum(index) == ReferenceChecksum.NONE
+                  ? entries.getLowKeyHash(index)
+                  : entries.getStoredKeyHash(index),
               entries.getVisiblePosition(index));
       IndexEntry expectedEntry = entriesBySlot.computeIfAbsent(slot, _ -> entry);
       Slot expectedSlot = slotsByPosition.computeIfAbsent(entry.position(), _ -> slot);

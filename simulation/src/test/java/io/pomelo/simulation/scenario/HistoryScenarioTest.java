@@ -59,7 +59,8 @@ class HistoryScenarioTest {
 
     Machine absent = targets.getLast();
     Runnable restart = Scenario.stopNode(absent);
-    scenario.awaitResult(admin.getGrowth().setGroupStatusAsync(sourceGroupId, GroupStatus.DRAINING));
+    scenario.awaitResult(
+        admin.getGrowth().setGroupStatusAsync(sourceGroupId, GroupStatus.DRAINING));
     for (int count = 0; hasQueueIn(sourceGroupId); count++) {
       assertMessageIsFound(count % MESSAGE_COUNT);
     }
@@ -86,7 +87,8 @@ class HistoryScenarioTest {
       scenario.runForMs(300);
       List<Message> messages = new ArrayList<>();
       for (int key = 0; key < KEY_COUNT; key++) {
-        Message.Builder builder = topic.buildMessage(results.size() + key + PADDING).key("key-" + key);
+        Message.Builder builder =
+            topic.buildMessage(results.size() + key + PADDING).key("key-" + key);
         messages.add((round == 1 ? builder.delay(Duration.ofMillis(100)) : builder).build());
       }
       results.addAll(topic.sendMessages(messages));
@@ -104,7 +106,8 @@ class HistoryScenarioTest {
     scenario.runUntil(
         "the cluster has shards",
         () ->
-            scenario.cluster.allBrokersMatch(broker -> broker.getMetadata().getShards().isEnabled()));
+            scenario.cluster.allBrokersMatch(
+                broker -> broker.getMetadata().getShards().isEnabled()));
   }
 
   private boolean hasQueueIn(int groupId) {
@@ -120,7 +123,9 @@ class HistoryScenarioTest {
         int queueIndex = queue;
         assertThat(
                 scenario.awaitResult(
-                    admin.getMessages().findOffsetByTimeAsync(NAME, queue, roundTimesMs.get(round))))
+                    admin
+                        .getMessages()
+                        .findOffsetByTimeAsync(NAME, queue, roundTimesMs.get(round))))
             .isEqualTo(
                 later.stream()
                     .filter(message -> message.queue() == queueIndex)

@@ -113,7 +113,10 @@ public final class StoredRows {
                 }));
   }
 
-  void expireOwnEntries(int row, long visiblePosition) {
+  /**
+   * Lets later polls reclaim the row's entries below a visible position, unless a part has them.
+   */
+  public void expireOwnEntries(int row, long visiblePosition) {
     if (row >= expiredPositions.length) {
       expiredPositions =
           Arrays.copyOf(expiredPositions, Math.max(row + 1, 2 * expiredPositions.length));
