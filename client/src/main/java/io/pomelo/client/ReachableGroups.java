@@ -9,8 +9,8 @@ import java.util.function.Predicate;
 
 /**
  * Queries of the broker groups that had a leader at {@link AdminClient#findReachableGroupsAsync}.
- * Each works as its namesake in {@link AdminClient}, {@link MessageAdmin} or {@link
- * ConsumerGroupAdmin}, but omits the other groups' data instead of waiting for them.
+ * Most work as their namesakes in {@link AdminClient}, {@link MessageAdmin} or {@link
+ * ConsumerGroupAdmin}, but omit the other groups' data instead of waiting for them.
  */
 public interface ReachableGroups {
   /**
@@ -20,6 +20,9 @@ public interface ReachableGroups {
   List<Integer> listMissingGroupIds();
 
   CompletableFuture<List<TopicMetadata>> listTopicsAsync();
+
+  /** Returns each queue's recent traffic, and the topic's hottest keys. */
+  CompletableFuture<TopicLoad> describeLoadAsync(String topic);
 
   CompletableFuture<List<SubscriptionTotals>> listSubscriptionsAsync();
 

@@ -106,7 +106,7 @@ public final class Simulation {
     try {
       boolean isUpgrade = kernel.getRandom().nextBoolean(UPGRADE_SHARE);
       if (isUpgrade) {
-        simulation.scheduleUpgrade();
+        simulation.scheduleUpgrade(hasGrowth);
       }
       simulation.startCluster();
       if (!isUpgrade && kernel.getRandom().nextBoolean(ADMINISTRATION_SHARE)) {
@@ -181,12 +181,15 @@ public final class Simulation {
   /**
    * Nodes begin at a released format version, and support the current one after a later restart.
    */
-  private void scheduleUpgrade() {
+  private void scheduleUpgrade(boolean hasGrowth) {
     List<Machine> machines = cluster.getMachines();
     int releasedVersion =
         kernel.getRandom().nextInt(FormatVersion.MIN_SERVING, FormatVersion.CURRENT);
     machines.forEach(machine -> machine.setMaxFormatVersion(releasedVersion));
-    kernel.scheduleEvent(FAULT_PHASE_NANOS, faults::restartOutdatedNodes);
+    // Shards move only once all nodes are upgraded.
+    kernel.scheduleEvent(
+        FAULT_PHASE_NANOS,
+        () -> faults.restartOutdatedNodes(hasGrowth ? Machine::isOutdated : Machine::needsUpgrade));
     kernel.scheduleEvent(
         kernel.getRandom().nextLong(FAULT_PHASE_NANOS / 2),
         () -> machines.forEach(machine -> machine.setMaxFormatVersion(FormatVersion.CURRENT)));

@@ -7,6 +7,7 @@ import io.pomelo.cli.common.OutputOption;
 import io.pomelo.cli.common.SizeConverter;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.client.TopicLoad;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.admin.ClusterAdminClient;
 import io.pomelo.connector.cluster.TopicNamespaces;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -118,18 +120,30 @@ public final class TopicCommand {
     }
   }
 
-  record QueueRow(int queue, int groupId, long hashStart, long hashEnd, String state) {
-    QueueRow(QueueMetadata queue) {
+  record QueueRow(
+      int queue,
+      int groupId,
+      int shardId,
+      long hashStart,
+      long hashEnd,
+      String state,
+      @Nullable Double messagesPerSecond,
+      @Nullable Long bytesPerSecond) {
+    QueueRow(QueueMetadata queue, TopicLoad.@Nullable QueueRate rate) {
       this(
           queue.index(),
           queue.groupId(),
+          queue.shardId(),
           queue.hashRange().start(),
           queue.hashRange().end(),
-          queue.isSealed() ? "sealed" : "open");
+          queue.isSealed() ? "sealed" : "open",
+          rate == null ? null : rate.messagesPerSecond(),
+          rate == null ? null : rate.bytesPerSecond());
     }
   }
 
-  record TopicDescription(@JsonUnwrapped TopicRow topic, List<QueueRow> queues) {}
+  record TopicDescription(
+      @JsonUnwrapped TopicRow topic, List<QueueRow> queues, List<TopicLoad.KeyRate> hottestKeys) {}
 
   record Deletion(String name, String status) {}
 
@@ -163,22 +177,52 @@ public final class TopicCommand {
     }
   }
 
-  @Command(name = "describe", description = "Show a topic's settings and queues.")
+  @Command(
+      name = "describe",
+      description = "Show a topic's settings, its queues with their rates, and its hottest keys.")
   void describeTopic(
       @Parameters(paramLabel = "NAME") String name,
       @Mixin ClientOptions clientOptions,
       @Mixin OutputOption output) {
     try (PomeloClient client = clientOptions.openClient()) {
       TopicMetadata topic = client.newAdminClient().describeTopic(name);
-      List<QueueRow> queues = topic.listQueues().stream().map(QueueRow::new).toList();
+      TopicLoad load = loadRates(client.newAdminClient(), name, output);
+      Map<Integer, TopicLoad.QueueRate> ratesByQueue =
+          load.queues().stream()
+              .collect(Collectors.toMap(TopicLoad.QueueRate::queue, rate -> rate));
+      List<QueueRow> queues =
+          topic.listQueues().stream()
+              .map(queue -> new QueueRow(queue, ratesByQueue.get(queue.index())))
+              .toList();
       if (output.isJson()) {
-        output.printObject(new TopicDescription(new TopicRow(topic), queues));
+        output.printObject(new TopicDescription(new TopicRow(topic), queues, load.hottestKeys()));
       } else {
         output.printObject(new TopicRow(topic));
         output.getOut().println();
         output.printRows("queues", queues);
+        if (!load.hottestKeys().isEmpty()) {
+          output.getOut().println();
+          output.printRows("hottest keys", load.hottestKeys());
+        }
       }
     }
+  }
+
+  /** Keys are visible only to a credential that may consume the topic, unlike its settings. */
+  private static TopicLoad loadRates(AdminClient admin, String name, OutputOption output) {
+    return admin
+        .findReachableGroupsAsync()
+        .thenCompose(groups -> groups.describeLoadAsync(name))
+        .exceptionally(
+            failure -> {
+              output
+                  .getErr()
+                  .println(
+                      "The rates are unknown: "
+                          + Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+              return new TopicLoad(List.of(), List.of());
+            })
+        .join();
   }
 
   @Command(name = "alter", description = "Change one or more of a topic's settings.")

@@ -6,6 +6,7 @@ import io.pomelo.client.MessageSearch;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.ReachableGroups;
 import io.pomelo.client.SubscriptionTotals;
+import io.pomelo.client.TopicLoad;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.transaction.TransactionListing;
 import io.pomelo.protocol.ErrorCode;
@@ -91,5 +92,10 @@ public final class ClusterReachableGroups implements ReachableGroups {
       long fromMs, long toMs, Duration interval) {
     return new ClusterMessageAdmin(requests, "")
         .countTimersAsync(fromMs, toMs, interval, /* isExact= */ false);
+  }
+
+  @Override
+  public CompletableFuture<TopicLoad> describeLoadAsync(String topic) {
+    return TopicLoadQuery.describeLoad(requests, topic);
   }
 }

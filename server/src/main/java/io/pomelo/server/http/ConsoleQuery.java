@@ -12,6 +12,7 @@ import io.pomelo.client.MessageSearch;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.ReachableGroups;
 import io.pomelo.client.SubscriptionTotals;
+import io.pomelo.client.TopicLoad;
 import io.pomelo.protocol.inspection.TimerCount;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -52,6 +53,8 @@ final class ConsoleQuery {
 
   record Topics(int topicCount, long queueCount, Rows<TopicRow> topics) {}
 
+  record TopicDetails(Rows<TopicLoad.QueueRate> queues, Rows<TopicLoad.KeyRate> hottestKeys) {}
+
   record GroupDetails(
       ConsumerGroupTotals totals,
       Rows<BlockedKey> blockedKeys,
@@ -79,6 +82,7 @@ final class ConsoleQuery {
   Object fetchResult(String name) throws IOException {
     return switch (name) {
       case "topics" -> listTopics();
+      case "topic" -> describeTopic();
       case "consumer-groups" -> listConsumerGroups();
       case "consumer-group" -> describeGroup();
       case "transactions" -> listTransactions();
@@ -118,6 +122,18 @@ final class ConsoleQuery {
         rows.size(),
         rows.stream().mapToLong(TopicRow::queueCount).sum(),
         Rows.limitRows(rows, MAX_ROWS));
+  }
+
+  private TopicDetails describeTopic() throws IOException {
+    TopicLoad load = awaitResult(groups.describeLoadAsync(parameters.getText("name")));
+    return new TopicDetails(
+        Rows.limitRows(
+            load.queues().stream()
+                .sorted(
+                    Comparator.comparingDouble(TopicLoad.QueueRate::messagesPerSecond).reversed())
+                .toList(),
+            MAX_ROWS),
+        Rows.limitRows(load.hottestKeys(), SUMMARY_ROWS));
   }
 
   private List<SubscriptionTotals> listSubscriptions() throws IOException {

@@ -76,6 +76,11 @@ public final class Machine implements SimulatedProcess.Observer {
     return config;
   }
 
+  /** Returns whether a restart would raise the format version that the process supports. */
+  public boolean isOutdated() {
+    return instance != null && processFormatVersion < maxFormatVersion;
+  }
+
   /** Returns whether a removal may wait until the process supports the controller's version. */
   public boolean needsUpgrade() {
     return instance != null

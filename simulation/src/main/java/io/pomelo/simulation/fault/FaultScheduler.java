@@ -8,6 +8,7 @@ import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.workload.SimulatedWorkload;
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and ends random faults, and tells the checker when they excuse a late timer. */
@@ -121,15 +122,15 @@ public final class FaultScheduler implements ClusterObserver {
         "all nodes and clients have recovered", RECOVERY_TIMEOUT_NANOS, () -> isHealthy);
   }
 
-  /** Restarts each node that must be upgraded to vote, as its operator would; repeats regularly. */
-  public void restartOutdatedNodes() {
+  /** Restarts each node that {@code needsUpgrade}, as its operator would; repeats regularly. */
+  public void restartOutdatedNodes(Predicate<Machine> needsUpgrade) {
     for (Machine machine : cluster.getMachines()) {
-      if (machine.needsUpgrade()) {
+      if (needsUpgrade.test(machine)) {
         beginOutage();
         machine.killProcess();
       }
     }
-    kernel.scheduleEvent(Kernel.SECOND, this::restartOutdatedNodes);
+    kernel.scheduleEvent(Kernel.SECOND, () -> restartOutdatedNodes(needsUpgrade));
   }
 
   /** Advances all wall clocks until every timer is due. */

@@ -2,7 +2,6 @@ package io.pomelo.simulation.scenario;
 
 import static io.pomelo.simulation.scenario.ScriptedTopic.listBodies;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.bench.checker.Outage;
@@ -13,15 +12,16 @@ import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ResetTarget;
-import io.pomelo.client.SendRefusedException;
 import io.pomelo.client.SendResult;
+import io.pomelo.client.TopicLoad;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionState;
 import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.growth.GrowthWait;
+import io.pomelo.protocol.growth.RebalancePlan;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupStatus;
-import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.simulation.cluster.ClusterObserver;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.fault.UndoList;
@@ -35,13 +35,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The topic has one queue, which a split replaces within its group, and a removal in the other
+ * The topic has one queue, which a split divides within its group, and a removal moves to the other
  * group.
  */
 class GrowthScenarioTest {
@@ -84,7 +85,7 @@ class GrowthScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void failingKeyBlocksOnlyItselfInTheSuccessor(boolean isReader) {
+  void failingKeyBlocksOnlyItselfAfterAMove(boolean isReader) {
     failingBodies.add("a1");
     startConsumer(isReader ? PomeloClient::newReader : client -> client.newConsumer(NAME));
     topic.sendBodies("a", List.of("a1", "a2"));
@@ -121,7 +122,7 @@ class GrowthScenarioTest {
   }
 
   @Test
-  void groupIsRemovedOnlyAfterItsTransactionsTimersAndBacklog() {
+  void groupIsRemovedAtOnceAndItsTransactionsTimersAndBacklogSurvive() {
     Consumer consumer = startConsumer(client -> client.newConsumer(NAME));
     scenario.awaitResult(consumer.closeAsync());
     topic.sendBodies(List.of("backlog"));
@@ -132,25 +133,17 @@ class GrowthScenarioTest {
             .getFirst();
 
     moveTopic(GroupStatus.DRAINING);
-    scenario.runForMs(20_000);
-    assertThat(listWaitCauses())
-        .containsExactly(
-            GrowthWait.Cause.OPEN_TRANSACTIONS,
-            GrowthWait.Cause.UNACKNOWLEDGED_MESSAGES,
-            GrowthWait.Cause.PENDING_TIMERS);
+    scenario.runUntil(
+        "the group is removed", () -> !scenario.cluster.listRemovedGroupIds().isEmpty());
+    scenario.cluster.shutDownGroup(sourceGroupId);
 
     scenario.awaitResult(transaction.commitAsync());
     startConsumer(client -> client.newConsumer(NAME));
-    scenario.runForMs(10_000);
-    assertThat(listWaitCauses()).containsExactly(GrowthWait.Cause.PENDING_TIMERS);
 
     assertThat(
             scenario.awaitResult(
                 topic.sender.producer.cancelTimerAsync(timer.getTimerHandle().orElseThrow())))
         .isEqualTo(CancelResult.CANCELLED);
-    scenario.runUntil(
-        "the group is removed", () -> !scenario.cluster.listRemovedGroupIds().isEmpty());
-    scenario.cluster.shutDownGroup(sourceGroupId);
     topic.sendBodies(List.of("later"));
     assertThat(awaitBodies(3)).containsExactly("backlog", "committed", "later");
     scenario.checkPromises();
@@ -172,15 +165,20 @@ class GrowthScenarioTest {
   }
 
   @Test
-  void idleProducerFindsTheSuccessorOfAQueueThatIsAlreadyRemoved() {
+  void idleProducerFindsAQueueWhoseMoveHasEnded() {
     scenario.awaitResult(
         admin.getGrowth().setGroupStatusAsync(sourceGroupId, GroupStatus.DRAINING));
     scenario.runUntil(
-        "the empty queue is removed",
+        "the move has ended",
         () ->
             scenario.cluster.allBrokersMatch(
                 broker ->
-                    !broker.getMetadata().getTopic(NAME).listGroupIds().contains(sourceGroupId)));
+                    broker.getMetadata().getShards().moves().isEmpty()
+                        && !broker
+                            .getMetadata()
+                            .getTopic(NAME)
+                            .listGroupIds()
+                            .contains(sourceGroupId)));
 
     topic.sendBodies(List.of("first", "second"));
 
@@ -188,7 +186,7 @@ class GrowthScenarioTest {
   }
 
   @Test
-  void laterSubscriptionResetAndReaderFollowTheOrderOfSeveralSeals() {
+  void laterSubscriptionResetAndReaderKeepTheOrderAcrossAMoveAndASplit() {
     topic.sendBodies(listBodies(0, 300));
     moveTopic(GroupStatus.DRAINING_BY_RETENTION);
     topic.sendBodies(listBodies(300, 310));
@@ -207,7 +205,7 @@ class GrowthScenarioTest {
 
     for (Runnable replay : replays) {
       bodies.clear();
-      // The oldest queue is delayed, so that its successors would overtake it.
+      // The oldest message is delayed, so that later ones could overtake it.
       failingBodies.addAll(listBodies(0, 1));
       replay.run();
       scenario.runForMs(1000);
@@ -217,7 +215,7 @@ class GrowthScenarioTest {
   }
 
   @Test
-  void completedHandoverNoLongerNeedsThePredecessorsGroup() {
+  void movedQueueNoLongerNeedsItsFormerGroup() {
     Consumer first = startConsumer(client -> client.newConsumer(NAME));
     topic.sendBodies(List.of("before"));
     moveTopic(GroupStatus.DRAINING_BY_RETENTION);
@@ -234,7 +232,7 @@ class GrowthScenarioTest {
   }
 
   @Test
-  void laterSplitDoesNotNeedTheGroupOfACompletedHandover() {
+  void laterSplitDoesNotNeedTheFormerGroup() {
     splitAfterHandoverAndSourceOutage();
     topic.sendBodies(List.of("split"));
     scenario.runForMs(5000);
@@ -284,7 +282,7 @@ class GrowthScenarioTest {
         });
     var _ = operator.getGrowth().setGroupStatusAsync(groupId, GroupStatus.DRAINING);
     larger.runUntil("the source is paused", () -> !resumptions.isEmpty());
-    // This change outdates the step whose reservation the pause delays.
+    // This change precedes the step whose reservation the pause delays.
     var _ = operator.createTopicAsync("first", 1, TopicSettings.NONE);
     larger.runForMs(100);
     resumptions.forEach(Runnable::run);
@@ -294,11 +292,11 @@ class GrowthScenarioTest {
       var _ = operator.createTopicAsync("created-" + index, 1, TopicSettings.NONE);
     }
 
-    assertThat(larger.listLogLines("Moving queues of group " + groupId)).isNotEmpty();
+    assertThat(larger.listLogLines("from group " + groupId + " to group")).isNotEmpty();
   }
 
   @Test
-  void moveCompletesWithoutTheControllerOnceItsSourceHasSealed() {
+  void moveCompletesWithoutTheControllerOnceItIsPending() {
     topic.sendBodies(List.of("before"));
     List<Machine> controllerMachines = scenario.cluster.getControllerGroup().getMachines();
     // One controller node of each broker group, so that both groups keep a majority.
@@ -307,15 +305,26 @@ class GrowthScenarioTest {
     scenario.beginMajorityOutage();
     scenario.observeBrokers(
         (_, broker) -> {
-          TopicMetadata current = broker.getMetadata().findTopic(NAME);
-          while (current != null && !current.sealedRanges().isEmpty() && !victims.isEmpty()) {
+          while (!broker.getMetadata().getShards().moves().isEmpty() && !victims.isEmpty()) {
             Machine victim = victims.remove();
             scenario.kernel.scheduleEvent(0, () -> Scenario.stopNode(victim));
           }
         });
 
     var _ = admin.getGrowth().setGroupStatusAsync(sourceGroupId, GroupStatus.DRAINING);
-    scenario.runUntil("the source has sealed its queue", victims::isEmpty);
+    scenario.runUntil(
+        "the source has handed the shard over",
+        () ->
+            scenario.cluster.getMachines().stream()
+                .flatMap(machine -> machine.findReplicas().stream())
+                .anyMatch(
+                    replicas ->
+                        !replicas
+                            .getBrokerReplica()
+                            .getStateMachine()
+                            .getMetadata()
+                            .getAppliedMoveIds()
+                            .isEmpty()));
     topic.sendBodies(List.of("after"));
 
     assertThat(
@@ -330,14 +339,14 @@ class GrowthScenarioTest {
                     .getStateMachine()
                     .getMetadata()
                     .getTopic(NAME)
-                    .sealedRanges()
-                    .isEmpty(),
-            "has not published the move");
+                    .listGroupIds()
+                    .contains(sourceGroupId),
+            "has not published the handover");
     assertThat(topic.startConsumer().awaitBodies(2)).containsExactly("before", "after");
   }
 
   @Test
-  void successorAcceptsNoSendWhileItsPredecessorIsStillOpen() {
+  void targetAcceptsNoSendWhileTheSourceStillServes() {
     Scenario larger = new Scenario(3);
     larger.workload.getChecker().expectSplits();
     larger.beginMajorityOutage();
@@ -352,15 +361,12 @@ class GrowthScenarioTest {
     List<Machine> others =
         larger.cluster.getMachines().stream().filter(machine -> !source.contains(machine)).toList();
     List<Runnable> unblocks = new ArrayList<>();
-    // The source is cut off after the reservation that lets its move begin, which a target's
-    // follows.
+    // The source is cut off once its move has begun.
     larger.cluster.addObserver(
         new ClusterObserver() {
           @Override
           public void onRequest(Machine receiver, FrameType type, ByteBuf body) {
-            if (type == FrameType.RESERVE_QUEUES
-                && others.contains(receiver)
-                && unblocks.isEmpty()) {
+            if (type == FrameType.READ_SHARD && unblocks.isEmpty()) {
               source.forEach(machine -> unblocks.add(Scenario.blockLinks(machine, others)));
             }
           }
@@ -369,9 +375,7 @@ class GrowthScenarioTest {
     AdminClient operator = informed.client.newAdminClient();
     larger.awaitResult(operator.getGrowth().setGroupStatusAsync(groupId, GroupStatus.DRAINING));
     larger.runForMs(1000);
-    assertThat(larger.listLogLines("Moving queues of group " + groupId)).hasSize(1);
-
-    larger.awaitResult(operator.describeClusterAsync());
+    assertThat(larger.awaitResult(operator.describeClusterAsync()).getShards().moves()).hasSize(1);
     larger.awaitResult(informed.producer.sendAsync(wide.buildMessage("first").key(key).build()));
     wide.sendBodies(key, List.of("second"));
     unblocks.forEach(Runnable::run);
@@ -381,7 +385,7 @@ class GrowthScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void controllerAcceptsChangesWhileTheSourceOfAMoveIsDown(boolean hasSourceSealed) {
+  void controllerAcceptsChangesWhileTheSourceOfAMoveIsDown(boolean hasSourceHandedOver) {
     Scenario larger = new Scenario(3);
     larger.workload.getChecker().expectSplits();
     Outage outage = larger.beginMajorityOutage();
@@ -398,10 +402,9 @@ class GrowthScenarioTest {
     larger.observeBrokers(
         (machine, broker) -> {
           if (restarts.isEmpty()
-              && (hasSourceSealed
-                  ? source.contains(machine)
-                      && !broker.getMetadata().getTopic(NAME).sealedRanges().isEmpty()
-                  : !larger.listLogLines("Moving queues of group " + groupId).isEmpty())) {
+              && (hasSourceHandedOver
+                  ? source.contains(machine) && !broker.getMetadata().getAppliedMoveIds().isEmpty()
+                  : !broker.getMetadata().getShards().moves().isEmpty())) {
             source.forEach(member -> restarts.add(member.blockRestart()));
             larger.kernel.scheduleEvent(0, () -> source.forEach(Machine::killProcess));
           }
@@ -411,20 +414,10 @@ class GrowthScenarioTest {
     larger.awaitResult(operator.getGrowth().setGroupStatusAsync(groupId, GroupStatus.DRAINING));
     larger.runUntil("the source is down", () -> !restarts.isEmpty());
 
-    // The simulated client's request timeout may be shorter than the controller's wait.
-    var _ = operator.createTopicAsync("first-attempt", 1, TopicSettings.NONE);
-    larger.runForMs(3000);
     larger.awaitResult(operator.createTopicAsync("created", 3, TopicSettings.NONE));
+    String stayingKey = wide.listKeys().get(2);
     larger.awaitResult(
-        informed.producer.sendAsync(Message.builder("created").key(movingKey).build()));
-    assertThatThrownBy(
-            () ->
-                larger.awaitResult(
-                    informed.producer.sendAsync(
-                        wide.buildMessage("refused").key(movingKey).build())))
-        .cause()
-        .isInstanceOf(SendRefusedException.class)
-        .hasMessageContaining("is moving here");
+        informed.producer.sendAsync(Message.builder("created").key(stayingKey).build()));
 
     restarts.forEach(Runnable::run);
     larger.awaitRecovery();
@@ -439,7 +432,7 @@ class GrowthScenarioTest {
   }
 
   @Test
-  void sendToTheSuccessorWaitsForAnUnansweredSendToThePredecessor() {
+  void sendToTheTargetWaitsForAnUnansweredSendToTheSource() {
     topic.sendBodies(List.of("first"));
     Runnable unblock =
         new UndoList()
@@ -458,6 +451,39 @@ class GrowthScenarioTest {
 
     scenario.awaitResult(CompletableFuture.allOf(unanswered, later));
     assertThat(topic.startConsumer().awaitBodies(3)).containsExactly("first", "second", "third");
+  }
+
+  @Test
+  void rebalanceSeparatesTwoBusyOneQueueTopicsAndDescribesTheirLoad() {
+    List<ScriptedTopic> busyTopics =
+        Stream.of("first", "second", "third", "fourth")
+            .map(name -> new ScriptedTopic(scenario, name, 1))
+            .filter(other -> other.metadata.listGroupIds().contains(sourceGroupId))
+            .toList();
+    assertThat(busyTopics).hasSize(2);
+    busyTopics.forEach(busy -> busy.sendBodies("hot", listBodies(0, 3000)));
+
+    RebalancePlan plan = scenario.awaitResult(admin.getGrowth().planRebalanceAsync());
+    TopicLoad load =
+        scenario.awaitResult(
+            admin
+                .findReachableGroupsAsync()
+                .thenCompose(
+                    groups -> groups.describeLoadAsync(busyTopics.getFirst().metadata.name())));
+    assertThat(scenario.awaitResult(admin.getGrowth().describeGrowthAsync()).movingGroupIds())
+        .isEmpty();
+    scenario.awaitResult(admin.getGrowth().startRebalanceAsync());
+    scenario.runForMs(5000);
+
+    assertThat(plan.groups()).allMatch(group -> group.plannedLoad() <= 1200);
+    assertThat(load.hottestKeys()).extracting(TopicLoad.KeyRate::key).containsExactly("hot");
+    assertThat(load.queues()).singleElement().matches(queue -> queue.messagesPerSecond() > 0);
+    ClusterMetadata metadata = scenario.awaitResult(admin.describeClusterAsync());
+    assertThat(
+            busyTopics.stream()
+                .flatMap(busy -> metadata.getTopic(busy.metadata.name()).listQueues().stream()))
+        .extracting(QueueMetadata::groupId)
+        .containsExactlyInAnyOrder(0, 1);
   }
 
   private void moveTopic(GroupStatus status) {
@@ -499,12 +525,5 @@ class GrowthScenarioTest {
     scenario.runUntil(count + " messages have arrived", () -> bodies.size() >= count);
     scenario.runForMs(1000);
     return bodies;
-  }
-
-  private List<GrowthWait.Cause> listWaitCauses() {
-    return scenario.awaitResult(admin.getGrowth().describeGrowthAsync()).waits().stream()
-        .filter(wait -> wait.topic().equals(NAME))
-        .map(GrowthWait::cause)
-        .toList();
   }
 }

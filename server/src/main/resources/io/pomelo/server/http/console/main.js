@@ -6,13 +6,14 @@ import { consumerGroupPage, consumersPage } from './pages/consumers.js';
 import { overviewPage } from './pages/overview.js';
 import { timelinePage } from './pages/timeline.js';
 import { timersPage } from './pages/timers.js';
-import { topicsPage } from './pages/topics.js';
+import { topicPage, topicsPage } from './pages/topics.js';
 import { transactionsPage } from './pages/transactions.js';
 import { PageView } from './view.js';
 
 const PAGES = new Map([
   ['overview', overviewPage],
   ['topics', topicsPage],
+  ['topics/topic', topicPage],
   ['consumers', consumersPage],
   ['consumers/group', consumerGroupPage],
   ['transactions', transactionsPage],
