@@ -169,7 +169,7 @@ public final class Broker implements StateMachine, RequestHandler {
     SubscriptionMover subscriptionMover = new SubscriptionMover(context, consumers);
     migration = new SealMigration(context, queues, transactions, timers, consumers);
     sessions = new SessionTable(context, checkpoint, transactions);
-    AttemptHistory attempts = new AttemptHistory(context, checkpoint, queues, transactions);
+
     liveRecords = new LiveRecords(dispatcher, transactions, timers, queues, compacted);
     diskUsage = new DiskUsage(context, queues, timers, liveRecords);
     compaction = new CompactionService(context, checkpoint, compacted, liveRecords, diskUsage);
@@ -182,9 +182,12 @@ public final class Broker implements StateMachine, RequestHandler {
                     || backlog.computeGroupDelayMs() > MAX_HISTORY_COPY_DELAY_MS,
             () ->
                 Math.min(timers.getLowestPendingPosition(), transactions.getLowestHeldPosition()));
+    AttemptHistory attempts =
+        new AttemptHistory(context, checkpoint, queues, transactions, ownerSearches);
     SequencedMap<String, MoveParticipant> participants = new LinkedHashMap<>();
     participants.put("transactions", transactions.getMoves());
     participants.put("subscriptions", subscriptionMover);
+    participants.put("attempts", attempts.getMoves());
     moves =
         new MoveService(
             context,

@@ -87,6 +87,9 @@ public final class CommandType {
   /** The body is an OwnerRequest. */
   public static final int DECIDE_OWNED_TRANSACTIONS = 188;
 
+  /** The body is an OwnerRequest. */
+  public static final int REPORT_OWNED_ATTEMPTS = 189;
+
   /** The body is the i64 lowest first id and the i64 restore generation; see {@link RecordIds}. */
   public static final int BEGIN_ID_EPOCH = 144;
 

@@ -1,7 +1,6 @@
 package io.pomelo.broker.growth;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.consumer.state.GroupState;
@@ -11,9 +10,9 @@ import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.shard.MoveParticipant;
 import io.pomelo.broker.shard.MovingShard;
+import io.pomelo.broker.shard.StateParts;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -69,12 +68,7 @@ public final class SubscriptionMover implements MoveParticipant, BrokerComponent
   public List<byte[]> exportState(MovingShard shard) {
     ByteBuf buffer = Unpooled.buffer();
     new SubscriptionExporter(state, shard).writeState(buffer);
-    List<byte[]> parts = new ArrayList<>();
-    while (buffer.isReadable()) {
-      parts.add(
-          ByteBufUtil.getBytes(buffer.readSlice(Math.min(MAX_PART_BYTES, buffer.readableBytes()))));
-    }
-    return parts;
+    return StateParts.splitBytes(buffer);
   }
 
   @Override
@@ -102,7 +96,6 @@ public final class SubscriptionMover implements MoveParticipant, BrokerComponent
   }
 
   private SubscriptionImporter createImporter(MovingShard shard, List<byte[]> parts) {
-    return new SubscriptionImporter(
-        state, shard, Unpooled.wrappedBuffer(parts.toArray(byte[][]::new)));
+    return new SubscriptionImporter(state, shard, StateParts.joinBytes(parts));
   }
 }

@@ -41,7 +41,8 @@ public interface MoveParticipant {
 
   /**
    * Runs during apply on the target, once the queues are visible, and cannot fail. {@code shard}
-   * may have lost or gained topics since the export.
+   * may have lost or gained topics since the export. {@code parts} is empty if a restored group has
+   * lost the import.
    */
   void importState(MovingShard shard, List<byte[]> parts);
 

@@ -3,8 +3,10 @@ package io.pomelo.broker.shard;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.move.OwnerResponse;
+import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.Set;
@@ -53,6 +55,12 @@ public final class ShardOwnership implements BrokerComponent {
   /** Returns whether this group has ever imported a timer that {@code groupId} has stored. */
   public boolean hasImportedTimersOf(int groupId) {
     return importedGroupIds.contains(groupId);
+  }
+
+  /** Returns the position at which this group has last had a transaction or held timer, or -1. */
+  public long findPosition(BrokerContext context, GlobalRecordId id) {
+    return importedIds.findPosition(
+        id, id.groupId() == context.groupId() ? context.recordIds().toPosition(id.recordId()) : -1);
   }
 
   public ImportedIds getImportedIds() {

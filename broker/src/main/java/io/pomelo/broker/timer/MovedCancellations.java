@@ -151,7 +151,7 @@ final class MovedCancellations {
 
     void findTimer(int index) {
       OwnerRequest.Item item = cancellation.items().get(index);
-      GlobalRecordId id = new GlobalRecordId(cancellation.originGroupId(), item.recordId());
+      GlobalRecordId id = cancellation.getId(item);
       long ownPosition =
           id.groupId() == context.groupId() ? context.recordIds().toPosition(id.recordId()) : -1;
       long heldPosition = ownership.getImportedIds().findPosition(id, ownPosition);

@@ -33,6 +33,7 @@ import io.pomelo.protocol.metadata.ShardTable;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.move.MoveReport;
+import io.pomelo.protocol.move.ReadShardRequest;
 import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.record.RecordOrigin;
@@ -215,6 +216,16 @@ final class MoveCluster implements AutoCloseable {
                 .allMatch(
                     group ->
                         group.getBroker().getMetadata().getVersion() == published.getVersion()));
+  }
+
+  /** Returns whether a source has just received a request that lets it freeze. */
+  boolean isFreezing() {
+    return openCalls.stream()
+        .map(OpenCall::call)
+        .anyMatch(
+            call ->
+                call.type() == FrameType.READ_SHARD
+                    && ReadShardRequest.decode(call.body().duplicate()).mayFreeze());
   }
 
   /** Returns what the target of the only move reports. */

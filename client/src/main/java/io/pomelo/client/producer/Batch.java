@@ -172,7 +172,11 @@ final class Batch {
           StoredAttempt stored = StoredAttempt.fromRejection(rejection);
           send.reportStored(
               new MessageId(
-                  firstMessageId.clusterPrefix(), firstMessageId.groupId(), stored.recordId()),
+                  firstMessageId.clusterPrefix(),
+                  stored.groupId() == StoredAttempt.SAME_GROUP
+                      ? firstMessageId.groupId()
+                      : stored.groupId(),
+                  stored.recordId()),
               stored.deliverAtMs());
         } else {
           send.setFailure(

@@ -133,6 +133,7 @@ public final class RecallRelay {
     private final TimerCanceller canceller;
     private final List<Integer> initialGroupIds = new ArrayList<>();
     private final Set<Integer> visitedGroupIds = new HashSet<>();
+    private final Set<List<Integer>> followedHandovers = new HashSet<>();
     private final long receiptDeadlineNanos = gateway.getMonotonicNanos() + RECEIPT_TIMEOUT_NANOS;
 
     CopyRecall(
@@ -158,12 +159,22 @@ public final class RecallRelay {
           newIds.stream().map(this::visitGroup).toArray(CompletableFuture<?>[]::new));
     }
 
+    private CompletableFuture<Void> visitLaterOwners(int formerGroupId, List<Integer> groupIds) {
+      List<Integer> newIds =
+          groupIds.stream()
+              .filter(groupId -> followedHandovers.add(List.of(formerGroupId, groupId)))
+              .toList();
+      visitedGroupIds.removeAll(newIds);
+      return visitGroups(newIds);
+    }
+
     private CompletableFuture<Void> visitGroup(int groupId) {
       return batcher
           .submitItem(gateway.getMessageId(groupId, 0), request)
           .thenCompose(
               result ->
                   CompletableFuture.allOf(
+                      visitLaterOwners(groupId, result.laterOwnerIds()),
                       visitGroups(result.groupIds()),
                       LeaderRequests.mapEach(result.timers(), this::resolveTimer)
                           .thenCompose(

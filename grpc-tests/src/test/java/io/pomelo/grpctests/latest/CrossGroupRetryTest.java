@@ -109,7 +109,6 @@ class CrossGroupRetryTest {
   /** Runs last, because it drains the second group. */
   @Test
   @Order(Integer.MAX_VALUE)
-  @ExpectedFailure(bug = "grpc-retry-across-move-stored-twice", message = "copies of one call")
   void retryAfterItsQueueHasMovedIsStoredOnce() {
     SendMessageRequest request = storeInSecondGroup(MessageType.FIFO);
     admin.getGrowth().setGroupStatus(SECOND_GROUP_ID, GroupStatus.DRAINING);

@@ -3,6 +3,7 @@ package io.pomelo.protocol.move;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.protocol.security.NamePatterns;
 import java.util.List;
 
@@ -18,7 +19,8 @@ public record OwnerRequest(int originGroupId, List<Item> items, NamePatterns sco
   public static final int MAX_ITEMS = 4096;
 
   /**
-   * {@code argument} is a timer's due time, or for a transaction 1 to commit and 0 to roll back.
+   * {@code argument} is a timer's due time, or 1 to commit a transaction or to acknowledge an
+   * attempt, and 0 to roll back or to settle it.
    */
   public record Item(long recordId, long argument) implements Encodable {
     public static Item ofDecision(long recordId, boolean commit) {
@@ -44,6 +46,10 @@ public record OwnerRequest(int originGroupId, List<Item> items, NamePatterns sco
         Wire.readVarInt(source),
         Wire.readList(source, MAX_ITEMS, Item::decode),
         NamePatterns.decode(source));
+  }
+
+  public GlobalRecordId getId(Item item) {
+    return new GlobalRecordId(originGroupId, item.recordId());
   }
 
   public OwnerRequest withScope(NamePatterns newScope) {

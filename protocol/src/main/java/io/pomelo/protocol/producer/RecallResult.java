@@ -12,8 +12,14 @@ import java.util.List;
  * @param isComplete false if the group may have further such timers
  * @param groupIds the groups that can have such timers, if this group's metadata is newer than the
  *     request's
+ * @param laterOwnerIds then also the groups that have taken shards over from this one. They may
+ *     have done so after an earlier visit, so the recall visits them again
  */
-public record RecallResult(List<RelatedTimer> timers, boolean isComplete, List<Integer> groupIds)
+public record RecallResult(
+    List<RelatedTimer> timers,
+    boolean isComplete,
+    List<Integer> groupIds,
+    List<Integer> laterOwnerIds)
     implements Encodable {
   /**
    * Unless {@code mayBeAcknowledged}, no client has the timer's acknowledgement, or will get it.
@@ -36,10 +42,15 @@ public record RecallResult(List<RelatedTimer> timers, boolean isComplete, List<I
     }
   }
 
+  public RecallResult(List<RelatedTimer> timers, boolean isComplete, List<Integer> groupIds) {
+    this(timers, isComplete, groupIds, List.of());
+  }
+
   public static RecallResult decode(ByteBuf source) {
     return new RecallResult(
         Wire.readList(source, RelatedTimer::decode),
         source.readBoolean(),
+        Wire.readList(source, Wire::readVarInt),
         Wire.readList(source, Wire::readVarInt));
   }
 
@@ -48,5 +59,6 @@ public record RecallResult(List<RelatedTimer> timers, boolean isComplete, List<I
     Wire.writeList(target, timers);
     target.writeBoolean(isComplete);
     Wire.writeList(target, groupIds, Wire::writeVarInt);
+    Wire.writeList(target, laterOwnerIds, Wire::writeVarInt);
   }
 }

@@ -123,7 +123,12 @@ public final class RequestAuthorizer {
       case READ_HISTORY_INDEX, READ_HISTORY_MESSAGES, FIND_HISTORY_OFFSET, LIST_NEEDED_HISTORY ->
           this::denyRequest;
       case REPORT_BUDGET, RESERVE_QUEUES -> this::denyRequest;
-      case READ_SHARD, DECIDE_MOVE, CANCEL_OWNED_TIMERS, DECIDE_OWNED_TRANSACTIONS, RELAY_CHECKS ->
+      case READ_SHARD,
+          DECIDE_MOVE,
+          CANCEL_OWNED_TIMERS,
+          DECIDE_OWNED_TRANSACTIONS,
+          RELAY_CHECKS,
+          REPORT_OWNED_ATTEMPTS ->
           this::denyRequest;
       case AUTHENTICATE, CHECK_TRANSACTIONS, ASSIGNMENT_CHANGED, DELIVER, STREAM_CLOSED ->
           this::denyRequest;

@@ -7,6 +7,9 @@ import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.shard.OwnedCommand;
+import io.pomelo.broker.shard.OwnerSearches;
+import io.pomelo.broker.shard.ShardOwnership;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
@@ -19,13 +22,17 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.move.OwnerRequest;
+import io.pomelo.protocol.move.OwnerResponse;
 import io.pomelo.protocol.producer.AttemptRecall;
 import io.pomelo.protocol.producer.AttemptReport;
 import io.pomelo.protocol.producer.RecallResult;
 import io.pomelo.protocol.producer.RecallResult.RelatedTimer;
 import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.protocol.producer.StoredAttempt;
+import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.security.NamePatterns;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.ArrayList;
@@ -57,18 +64,32 @@ public final class AttemptHistory implements BrokerComponent {
   private final TimerAttempts timers;
   private final RecallFences fences;
   private final UnacknowledgedHalves halves;
+  private final ShardOwnership ownership;
+  private final AttemptMoves moves;
+  private final OwnedCommand ownedReports;
 
   public AttemptHistory(
       BrokerContext context,
       Checkpoint checkpoint,
       QueueTable queues,
-      TransactionService transactions) {
+      TransactionService transactions,
+      OwnerSearches searches) {
     this.context = context;
     this.queues = queues;
     this.transactions = transactions;
     timers = new TimerAttempts(context.memory());
     fences = new RecallFences(context.memory());
     halves = new UnacknowledgedHalves(context, transactions);
+    ownership = searches.getOwnership();
+    moves = new AttemptMoves(context, queues, ownership, calls, order, timers, fences, halves);
+    ownedReports =
+        new OwnedCommand(
+            context,
+            searches,
+            FrameType.REPORT_OWNED_ATTEMPTS,
+            CommandType.REPORT_OWNED_ATTEMPTS,
+            ErrorCode.ATTEMPT_WITHDRAWN,
+            new ReportHandler());
     restoreState(checkpoint);
     context
         .memory()
@@ -92,8 +113,14 @@ public final class AttemptHistory implements BrokerComponent {
         FrameType.RECALL_ATTEMPTS,
         AttemptRecall::decodeList,
         (request, recalls) -> proposeItems(request, CommandType.RECALL_ATTEMPTS, recalls));
+    dispatcher.deferWhileFrozen(FrameType.REPORT_ATTEMPTS);
+    dispatcher.deferWhileFrozen(FrameType.RECALL_ATTEMPTS);
     dispatcher.registerCommandHandler(CommandType.REPORT_ATTEMPTS, this::applyReports);
     dispatcher.registerCommandHandler(CommandType.RECALL_ATTEMPTS, this::applyRecalls);
+  }
+
+  public AttemptMoves getMoves() {
+    return moves;
   }
 
   /** Returns the result of the attempt that has already stored the call's message, if any. */
@@ -107,13 +134,17 @@ public final class AttemptHistory implements BrokerComponent {
     }
     if (isTransactional && attempt.bornAtMs() >= stored.bornAtMs()) {
       // Check immunity must cover the local transaction, which starts after the last attempt.
-      transactions.restartAge(stored.position(), timestampMs);
+      transactions.restartAge(moves.findPosition(stored), timestampMs);
     }
     if (isTransactional && !attempt.isTracked()) {
       // Its node acknowledges it without a report.
-      halves.tryAcknowledge(stored.position());
+      halves.tryAcknowledge(moves.findPosition(stored));
     }
-    return new StoredAttempt(context.recordIds().toId(stored.position()), stored.deliverAtMs());
+    GlobalRecordId id = moves.getOriginalId(stored);
+    return new StoredAttempt(
+        id.recordId(),
+        stored.deliverAtMs(),
+        id.groupId() == context.groupId() ? StoredAttempt.SAME_GROUP : id.groupId());
   }
 
   private StoredCalls.@Nullable Entry findCall(SendAttempt attempt) {
@@ -124,7 +155,7 @@ public final class AttemptHistory implements BrokerComponent {
   private boolean canShareTransaction(
       SendAttempt attempt, StoredCalls.Entry stored, long timestampMs) {
     return attempt.bornAtMs() < stored.bornAtMs()
-        || (transactions.isOpen(stored.position())
+        || (transactions.isOpen(moves.findPosition(stored))
             && timestampMs - stored.storedAtMs() <= SendAttempt.MAX_SHARED_TRANSACTION_AGE_MS);
   }
 
@@ -184,7 +215,7 @@ public final class AttemptHistory implements BrokerComponent {
     StoredCalls.Entry earlier = calls.findCall(callId);
     if (earlier != null && attempt.hasGeneratedId() && earlier.bornAtMs() < attempt.bornAtMs()) {
       // Its client has abandoned it, and a check would commit it beside this one.
-      transactions.rollBackTransaction(earlier.position());
+      transactions.rollBackTransaction(moves.findPosition(earlier));
     }
     calls.addCall(
         callId,
@@ -226,24 +257,60 @@ public final class AttemptHistory implements BrokerComponent {
   }
 
   private boolean applyReports(Command command) {
+    List<AttemptReport> reports = AttemptReport.decodeList(command.body());
     List<ErrorCode> results = new ArrayList<>();
-    for (AttemptReport report : AttemptReport.decodeList(command.body())) {
-      results.add(applyReport(report) ? ErrorCode.NONE : ErrorCode.ATTEMPT_WITHDRAWN);
+    for (AttemptReport report : reports) {
+      results.add(
+          applyReport(
+              new GlobalRecordId(context.groupId(), report.recordId()), isAcknowledging(report)));
     }
-    command.sendResponse(target -> Wire.writeList(target, results, Wire::writeErrorCode));
+    if (command.request() != null) {
+      ownedReports.forwardUnknownItems(
+          results,
+          index ->
+              OwnerRequest.Item.ofDecision(
+                  reports.get(index).recordId(), isAcknowledging(reports.get(index))),
+          NamePatterns.ALL,
+          completed -> command.sendResponse(target -> encodeResults(target, reports, completed)));
+    }
     return true;
   }
 
-  private boolean applyReport(AttemptReport report) {
-    if (report.kind() == AttemptReport.Kind.SETTLED) {
-      timers.removeTimer(report.recordId());
-      return true;
+  /** An attempt whose owner does not answer must not be acknowledged. Settling one cannot fail. */
+  private static void encodeResults(
+      ByteBuf target, List<AttemptReport> reports, List<ErrorCode> results) {
+    Wire.writeVarInt(target, results.size());
+    for (int index = 0; index < results.size(); index++) {
+      Wire.writeErrorCode(
+          target,
+          results.get(index) == ErrorCode.NONE || !isAcknowledging(reports.get(index))
+              ? ErrorCode.NONE
+              : ErrorCode.ATTEMPT_WITHDRAWN);
     }
-    return timers.tryAcknowledge(report.recordId())
-        || halves.tryAcknowledge(context.recordIds().toPosition(report.recordId()));
+  }
+
+  private static boolean isAcknowledging(AttemptReport report) {
+    return report.kind() == AttemptReport.Kind.ACKNOWLEDGING;
+  }
+
+  /** Returns ATTEMPT_WITHDRAWN also if this group does not have the attempt. */
+  private ErrorCode applyReport(GlobalRecordId id, boolean isAcknowledging) {
+    // The leader delays reports and recalls during a freeze.
+    context.dispatcher().getFreeze().thawShard();
+    boolean isApplied = timers.containsTimer(id);
+    if (isAcknowledging) {
+      isApplied =
+          isApplied
+              ? timers.tryAcknowledge(id.recordId())
+              : halves.tryAcknowledge(ownership.findPosition(context, id));
+    } else if (isApplied) {
+      timers.removeTimer(id.recordId());
+    }
+    return isApplied ? ErrorCode.NONE : ErrorCode.ATTEMPT_WITHDRAWN;
   }
 
   private boolean applyRecalls(Command command) {
+    context.dispatcher().getFreeze().thawShard();
     ClusterMetadata metadata = queues.getMetadata();
     List<RecallResult> results = new ArrayList<>();
     for (AttemptRecall recall : AttemptRecall.decodeList(command.body())) {
@@ -251,15 +318,16 @@ public final class AttemptHistory implements BrokerComponent {
       fences.addFence(
           topic == null ? NO_TOPIC_ID : topic.topicId(), recall.attempt(), command.timestampMs());
       // A group that has given up a queue knows its new owner, which the recalling node may not.
-      boolean isNewer = metadata.getVersion() > recall.metadataVersion();
+      boolean isNewer =
+          metadata.getVersion() > recall.metadataVersion()
+              || !metadata.getAppliedMoveIds().isEmpty();
       RecallResult tracked = timers.withdrawTimers(recall);
       results.add(
           new RecallResult(
               addStoredCall(tracked.timers(), recall.attempt().identity().fingerprint()),
-              tracked.isComplete(),
-              topic != null && isNewer
-                  ? recall.attempt().listCandidateGroupIds(topic)
-                  : List.of()));
+              tracked.isComplete() && ownership.getDecidedVersion() != OwnerResponse.UNDECIDED,
+              topic != null && isNewer ? recall.attempt().listCandidateGroupIds(topic) : List.of(),
+              isNewer ? metadata.getShards().listLaterOwners(context.groupId()) : List.of()));
     }
     command.sendResponse(target -> Wire.writeList(target, results));
     return true;
@@ -274,12 +342,10 @@ public final class AttemptHistory implements BrokerComponent {
     if (call == null || call.deliverAtMs() == MessageRecord.NOT_DELAYED) {
       return trackedTimers;
     }
+    GlobalRecordId id = moves.getOriginalId(call);
     RelatedTimer timer =
         new RelatedTimer(
-            context.groupId(),
-            context.recordIds().toId(call.position()),
-            call.deliverAtMs(),
-            /* mayBeAcknowledged= */ false);
+            id.groupId(), id.recordId(), call.deliverAtMs(), /* mayBeAcknowledged= */ false);
     return Stream.concat(trackedTimers.stream(), Stream.of(timer)).distinct().toList();
   }
 
@@ -328,6 +394,20 @@ public final class AttemptHistory implements BrokerComponent {
       timers.restoreState(tracking);
       fences.restoreState(tracking);
       halves.restoreState(tracking);
+    }
+  }
+
+  private final class ReportHandler implements OwnedCommand.Handler {
+    @Override
+    public boolean mayOwnRecord(GlobalRecordId id) {
+      return timers.containsTimer(id) || transactions.isOpen(ownership.findPosition(context, id));
+    }
+
+    @Override
+    public List<ErrorCode> tryApplyItems(OwnerRequest request) {
+      return request.items().stream()
+          .map(item -> applyReport(request.getId(item), item.isCommit()))
+          .toList();
     }
   }
 }

@@ -125,6 +125,44 @@ final class AttemptOrder {
     restoreClients(source, evictedScopesByClientId);
   }
 
+  /** Writes the entries that can still show an attempt to be overtaken. They belong to no shard. */
+  void exportState(ByteBuf target, long timestampMs) {
+    for (Map<Long, LatestAttempt> table :
+        List.of(attemptsByClientId, evictedScopesByClientId, attemptsByOrderScopeId)) {
+      Wire.writeList(
+          target,
+          table.values().stream()
+              .filter(attempt -> timestampMs - attempt.storedAtMs() < CLIENT_RETENTION_MS)
+              .toList());
+    }
+  }
+
+  void importState(ByteBuf source) {
+    for (SequencedMap<Long, LatestAttempt> table :
+        List.of(attemptsByClientId, evictedScopesByClientId)) {
+      Wire.readList(source, LatestAttempt::decode)
+          .forEach(attempt -> mergeAttempt(table, attempt.timing().clientId(), attempt));
+    }
+    for (LatestAttempt attempt : Wire.readList(source, LatestAttempt::decode)) {
+      LatestAttempt evicted =
+          mergeAttempt(attemptsByOrderScopeId, attempt.timing().orderScopeId(), attempt);
+      if (evicted != null) {
+        mergeAttempt(evictedScopesByClientId, evicted.timing().clientId(), evicted);
+      }
+    }
+  }
+
+  /**
+   * Like {@link #updateLatestAttempt}, for an attempt that may have been stored before the latest.
+   */
+  private static @Nullable LatestAttempt mergeAttempt(
+      SequencedMap<Long, LatestAttempt> attemptsById, long id, LatestAttempt attempt) {
+    LatestAttempt latest = attemptsById.get(id);
+    return latest == null || latest.bornAtMs() < attempt.bornAtMs()
+        ? updateLatestAttempt(attemptsById, id, attempt)
+        : null;
+  }
+
   private static void restoreClients(ByteBuf source, Map<Long, LatestAttempt> target) {
     Wire.readList(source, LatestAttempt::decode)
         .forEach(attempt -> target.put(attempt.timing().clientId(), attempt));

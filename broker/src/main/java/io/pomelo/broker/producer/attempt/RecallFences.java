@@ -71,13 +71,15 @@ final class RecallFences {
     Fence replaced = insertFence(fence);
     if (replaced != null
         && !fence.coversAttempt(replaced.attempt().identity(), replaced.attempt().bornAtMs())) {
-      markEvicted(replaced, timestampMs);
+      markEvicted(evictions, replaced, timestampMs);
     }
     long maxCount =
         Math.min(memory.getLimitBytes(MemoryUse.SEND_ATTEMPTS) / 2 / FENCE_BYTES, MAX_FENCES);
     while (fencesByFingerprint.size() > maxCount) {
       markEvicted(
-          Objects.requireNonNull(fencesByFingerprint.pollFirstEntry()).getValue(), timestampMs);
+          evictions,
+          Objects.requireNonNull(fencesByFingerprint.pollFirstEntry()).getValue(),
+          timestampMs);
       memory.addBytes(MemoryUse.SEND_ATTEMPTS, -FENCE_BYTES);
     }
   }
@@ -100,6 +102,20 @@ final class RecallFences {
     evictions.restoreState(source);
   }
 
+  /**
+   * Writes all fences as if they were evicted, so the target probes the attempts that they cover.
+   */
+  void exportState(ByteBuf target, long timestampMs) {
+    SenderMarks marks = new SenderMarks();
+    marks.raiseMarks(evictions);
+    fencesByFingerprint.values().forEach(fence -> markEvicted(marks, fence, timestampMs));
+    marks.captureState().encode(target);
+  }
+
+  void importState(ByteBuf source) {
+    evictions.importState(source);
+  }
+
   private @Nullable Fence insertFence(Fence fence) {
     Fence replaced = fencesByFingerprint.putLast(fence.attempt().identity().fingerprint(), fence);
     memory.addBytes(MemoryUse.SEND_ATTEMPTS, replaced == null ? FENCE_BYTES : 0);
@@ -107,8 +123,8 @@ final class RecallFences {
   }
 
   /** The bound keeps an edited handle, or one wrong clock, from causing probes forever. */
-  private void markEvicted(Fence fence, long timestampMs) {
-    evictions.raiseMark(
+  private static void markEvicted(SenderMarks marks, Fence fence, long timestampMs) {
+    marks.raiseMark(
         fence.attempt().identity().senderId(),
         Math.min(fence.attempt().bornAtMs(), timestampMs + TimerAttempts.MAX_CALL_DURATION_MS));
   }

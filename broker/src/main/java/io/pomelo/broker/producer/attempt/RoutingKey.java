@@ -13,4 +13,13 @@ public final class RoutingKey {
   public static long of(int topicId, long routingHash) {
     return (long) topicId << Integer.SIZE | routingHash;
   }
+
+  static int getTopicId(long routingKey) {
+    return (int) (routingKey >> Integer.SIZE);
+  }
+
+  /** Returns a key hash that has the key's routing hash. */
+  static long toKeyHash(long routingKey) {
+    return routingKey << Integer.SIZE;
+  }
 }

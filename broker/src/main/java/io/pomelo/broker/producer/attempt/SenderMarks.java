@@ -35,6 +35,19 @@ final class SenderMarks {
     }
   }
 
+  /** Raises each mark to at least that of {@code other}. */
+  void raiseMarks(SenderMarks other) {
+    sharedMarkMs = Math.max(sharedMarkMs, other.sharedMarkMs);
+    other.marksBySenderId.forEach(this::raiseMark);
+  }
+
+  /** Like {@link #raiseMarks}, for marks that {@link #captureState} has encoded. */
+  void importState(ByteBuf source) {
+    SenderMarks imported = new SenderMarks();
+    imported.restoreState(source);
+    raiseMarks(imported);
+  }
+
   Encodable captureState() {
     long capturedMarkMs = sharedMarkMs;
     Map<Long, Long> marks = new LinkedHashMap<>(marksBySenderId);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import java.util.Arrays;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,15 +16,34 @@ final class StoredCalls {
   static final int MAX_CALLS = 1 << 17;
 
   /** A row has both halves of the call id, and then the fields of an {@link Entry}. */
-  private static final int ROW_LENGTH = 7;
+  private static final int ROW_LENGTH = 8;
 
-  /** The last column, which format version 3 lacks. */
+  /** The first of the two columns that format version 3 lacks. */
   private static final int ROUTING_KEY_COLUMN = 6;
 
+  private static final int ORIGIN_GROUP_COLUMN = 7;
   private static final int NO_ROW = -1;
+  private static final int NOT_IMPORTED = -1;
 
-  /** {@code bornAtMs} is the client's time or 0, and {@code storedAtMs} the command's timestamp. */
-  record Entry(long position, long deliverAtMs, long bornAtMs, long storedAtMs, long routingKey) {}
+  /**
+   * {@code bornAtMs} is the client's time or 0, and {@code storedAtMs} the command's timestamp. The
+   * {@code position} of an imported call is its record id in group {@code originGroupId}.
+   */
+  record Entry(
+      long position,
+      long deliverAtMs,
+      long bornAtMs,
+      long storedAtMs,
+      long routingKey,
+      int originGroupId) {
+    Entry(long position, long deliverAtMs, long bornAtMs, long storedAtMs, long routingKey) {
+      this(position, deliverAtMs, bornAtMs, storedAtMs, routingKey, NOT_IMPORTED);
+    }
+
+    boolean isImported() {
+      return originGroupId != NOT_IMPORTED;
+    }
+  }
 
   /** The keys are the high halves of the call ids without their sign, so none is NO_ROW. */
   private final Long2LongHashMap rowOffsets = new Long2LongHashMap(NO_ROW);
@@ -37,12 +57,25 @@ final class StoredCalls {
     int offset = (int) rowOffsets.get(callId.getMostSignificantBits() & Long.MAX_VALUE);
     return offset == NO_ROW || rows[offset + 1] != callId.getLeastSignificantBits()
         ? null
-        : new Entry(
-            rows[offset + 2],
-            rows[offset + 3],
-            rows[offset + 4],
-            rows[offset + 5],
-            rows[offset + ROUTING_KEY_COLUMN]);
+        : getEntry(offset);
+  }
+
+  /** Passes the calls to {@code visitor}, from the oldest to the newest. */
+  void visitCalls(BiConsumer<UUID, Entry> visitor) {
+    for (long number = Math.max(0, addedCount - MAX_CALLS); number < addedCount; number++) {
+      int offset = (int) (number % MAX_CALLS) * ROW_LENGTH;
+      visitor.accept(new UUID(rows[offset], rows[offset + 1]), getEntry(offset));
+    }
+  }
+
+  private Entry getEntry(int offset) {
+    return new Entry(
+        rows[offset + 2],
+        rows[offset + 3],
+        rows[offset + 4],
+        rows[offset + 5],
+        rows[offset + ROUTING_KEY_COLUMN],
+        (int) rows[offset + ORIGIN_GROUP_COLUMN]);
   }
 
   void addCall(UUID callId, Entry entry) {
@@ -60,6 +93,7 @@ final class StoredCalls {
     rows[offset + 4] = entry.bornAtMs();
     rows[offset + 5] = entry.storedAtMs();
     rows[offset + ROUTING_KEY_COLUMN] = entry.routingKey();
+    rows[offset + ORIGIN_GROUP_COLUMN] = entry.originGroupId();
     rowOffsets.put(getRowKey(offset), offset);
   }
 
@@ -76,13 +110,13 @@ final class StoredCalls {
     addedCount = 0;
   }
 
-  /** Captures all columns but the routing keys. */
+  /** Captures the columns of format version 3. */
   Encodable captureState() {
     return captureColumns(0, ROUTING_KEY_COLUMN);
   }
 
   Encodable captureRoutingKeys() {
-    return captureColumns(ROUTING_KEY_COLUMN, 1);
+    return captureColumns(ROUTING_KEY_COLUMN, ROW_LENGTH - ROUTING_KEY_COLUMN);
   }
 
   /** Returns a copy that any thread can encode, from the oldest call to the newest. */
@@ -117,6 +151,7 @@ final class StoredCalls {
     int rowCount = source.readInt();
     for (int i = 0; i < rowCount; i++) {
       rows[i * ROW_LENGTH + ROUTING_KEY_COLUMN] = source.readLong();
+      rows[i * ROW_LENGTH + ORIGIN_GROUP_COLUMN] = source.readLong();
     }
   }
 }

@@ -9,6 +9,7 @@ import io.pomelo.protocol.producer.AttemptIdentity;
 import io.pomelo.protocol.producer.AttemptRecall;
 import io.pomelo.protocol.producer.RecallResult;
 import io.pomelo.protocol.producer.RecallResult.RelatedTimer;
+import io.pomelo.protocol.record.GlobalRecordId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -20,6 +21,7 @@ import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -44,6 +46,9 @@ final class TimerAttempts {
 
   /** An eviction frees this fraction of the table, since it visits every row. */
   private static final int EVICTION_DIVISOR = 16;
+
+  /** Bounds the frozen part of a move. Older rows move as eviction marks. */
+  private static final int MAX_EXPORTED_ROWS = 16_384;
 
   /** Bounds the work of one recall, if an application sends one message object very often. */
   private static final int MAX_VISITED_ROWS = 256;
@@ -161,6 +166,11 @@ final class TimerAttempts {
             State.STORED));
   }
 
+  boolean containsTimer(GlobalRecordId id) {
+    Row row = rowsByRecordId.get(id.recordId());
+    return row != null && row.groupId() == id.groupId();
+  }
+
   /** Returns whether the timer may be acknowledged. */
   boolean tryAcknowledge(long recordId) {
     Row row = rowsByRecordId.get(recordId);
@@ -236,6 +246,35 @@ final class TimerAttempts {
     evictions.restoreState(source);
   }
 
+  void exportState(ByteBuf target, LongPredicate isMoving) {
+    List<Row> rows = listRows(isMoving);
+    int omittedCount = Math.max(0, rows.size() - MAX_EXPORTED_ROWS);
+    SenderMarks marks = new SenderMarks();
+    marks.raiseMarks(evictions);
+    rows.subList(0, omittedCount).forEach(row -> markEvicted(marks, row));
+    Wire.writeList(target, rows.subList(omittedCount, rows.size()));
+    marks.captureState().encode(target);
+  }
+
+  void importState(ByteBuf source) {
+    for (Row row : Wire.readList(source, Row::decode)) {
+      removeTimer(row.recordId());
+      reserveRow(Math.min(row.storedAtMs(), row.bornAtMs()));
+      insertRow(row);
+    }
+    evictions.importState(source);
+  }
+
+  void removeTimers(LongPredicate isMoving) {
+    listRows(isMoving).forEach(row -> removeTimer(row.recordId()));
+  }
+
+  private List<Row> listRows(LongPredicate routingKeyFilter) {
+    return rowsByRecordId.values().stream()
+        .filter(row -> routingKeyFilter.test(row.routingKey()))
+        .toList();
+  }
+
   private void insertRow(Row row) {
     rowsByRecordId.put(row.recordId(), row);
     fingerprintIndex.add(new IndexKey(row.identity().fingerprint(), row.recordId()));
@@ -273,10 +312,14 @@ final class TimerAttempts {
             .toList();
     for (Row row : evicted) {
       removeTimer(row.recordId());
-      // One clock that is behind must not make the row seem older than a recall.
-      evictions.raiseMark(
-          row.identity().senderId(),
-          Math.clamp(row.bornAtMs(), row.storedAtMs(), row.storedAtMs() + MAX_CLOCK_LAG_MS));
+      markEvicted(evictions, row);
     }
+  }
+
+  /** One clock that is behind must not make the row seem older than a recall. */
+  private static void markEvicted(SenderMarks marks, Row row) {
+    marks.raiseMark(
+        row.identity().senderId(),
+        Math.clamp(row.bornAtMs(), row.storedAtMs(), row.storedAtMs() + MAX_CLOCK_LAG_MS));
   }
 }

@@ -26,7 +26,8 @@ final class UnacknowledgedHalves {
   private final TransactionService transactions;
 
   /**
-   * By ascending position. The values are this replica's monotonic times, which are not replicated.
+   * In the order of their arrival. The values are this replica's monotonic times, which are not
+   * replicated.
    */
   private final SequencedMap<Long, Long> applyTimesByPosition = new LinkedHashMap<>();
 
@@ -45,6 +46,18 @@ final class UnacknowledgedHalves {
     applyTimesByPosition.put(position, context.clock().getMonotonicMs());
   }
 
+  /** Adds the half message at {@code position} if a move has just opened its transaction here. */
+  void addImportedHalfMessage(long position) {
+    if (transactions.isOpen(position)) {
+      addHalfMessage(position);
+    }
+  }
+
+  /** Returns the positions of the open ones. */
+  List<Long> listPositions() {
+    return applyTimesByPosition.keySet().stream().filter(transactions::isOpen).toList();
+  }
+
   /** Returns whether an open transaction is at {@code position}. It then never expires. */
   boolean tryAcknowledge(long position) {
     applyTimesByPosition.remove(position);
@@ -57,7 +70,10 @@ final class UnacknowledgedHalves {
   }
 
   void proposeDueExpiry() {
-    if (isExpiryProposed || applyTimesByPosition.isEmpty() || !context.log().isLeader()) {
+    if (isExpiryProposed
+        || applyTimesByPosition.isEmpty()
+        || !context.log().isLeader()
+        || context.dispatcher().getFreeze().isActive()) {
       return;
     }
     long cutoffMs = context.clock().getMonotonicMs() - EXPIRY_MS;
@@ -66,7 +82,7 @@ final class UnacknowledgedHalves {
       if (half.getValue() > cutoffMs) {
         break;
       }
-      lastPosition = half.getKey();
+      lastPosition = Math.max(lastPosition, half.getKey());
     }
     if (lastPosition >= 0) {
       long throughPosition = lastPosition;
