@@ -1,5 +1,8 @@
 package io.pomelo.client.inspection;
 
+import io.pomelo.protocol.KeyHash;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.pomelo.client.DeadLetterAdmin.RESOLVING_GROUP;
 
 import io.netty.buffer.ByteBuf;
@@ -57,7 +60,10 @@ final class DeadLetterMover {
   private record QueueName(String topic, int index) {}
 
   private final ClusterClient cluster;
-  private final MetadataLookup view;
+  
+/** Replaced when a split or a move has overtaken it. */
+ private volatile MetadataLookup view;
+
   private final Producer producer;
   private final String consumerGroup;
   private final LeaderRequests requests;
@@ -75,8 +81,7 @@ final class DeadLetterMover {
 
   /** Returns the id of the new dead letter. */
   CompletableFuture<String> addDeadLetter(String messageId) {
-    return messages
-        .readMessage(view, messageId, Limits.MAX_BODY_BYTES)
+    return readMessage(messageId, Limits.MAX_BODY_BYTES)
         .thenCompose(
             original -> {
               Message copy = DeadLetters.createDeadLetter(consumerGroup, original);
@@ -165,7 +170,7 @@ final class DeadLetterMover {
         () ->
             batches.hasNext()
                 ? LeaderRequests.mapEach(
-                        batches.next(), id -> messages.readMessage(view, id, maxBodyBytes))
+                        batches.next(), id -> readMessage(id, maxBodyBytes))
                     .thenCompose(copies -> resolveBatch(copies, delivery))
                     .thenApply(resolved -> true)
                 : CompletableFuture.completedFuture(false));
@@ -200,10 +205,14 @@ final class DeadLetterMover {
                     topics ->
                         sendCopies(
                             deadLetters,
-                            deadLetter ->
-                                topics.contains(deadLetter.topic())
+                            deadLetter -> isAddressable(deadLetter, topics)
                                     ? DeadLetters.createAddressedCopy(consumerGroup, deadLetter)
                                     : DeadLetters.createRetryCopy(consumerGroup, deadLetter))));
+  }
+
+  /** Only the retry and dead-letter topics have room for the origin beside the largest properties. */
+  private boolean isAddressable(DeadLetter deadLetter, List<String> addressableTopics) {
+    return addressableTopics.contains(deadLetter.topic()) && DeadLetters.fitsAddressedCopy(consumerGroup, deadLetter);
   }
 
   /** Lists the letters' topics whose members would receive an {@link AddressedCopy}. */
@@ -318,7 +327,7 @@ final class DeadLetterMover {
     return listAddressableTopics(deadLetters)
         .thenCompose(
             topics ->
-                (deadLetters.stream().map(DeadLetter::topic).allMatch(topics::contains)
+                (deadLetters.stream().allMatch(deadLetter -> isAddressable(deadLetter, topics))
                         ? CompletableFuture.completedFuture(true)
                         : openRetryTopic())
                     .thenCompose(
@@ -426,9 +435,24 @@ final class DeadLetterMover {
     return original;
   }
 
+  private CompletableFuture<MessageDetails> readMessage(String messageId, int maxBodyBytes) {
+    MetadataLookup usedView = view;
+    return messages
+        .readMessage(usedView, messageId, maxBodyBytes)
+        .exceptionallyCompose(
+            failure ->
+                requests.loadView().thenCompose(
+                    current -> {
+                      if (current.getMetadata().getVersion() == usedView.getMetadata().getVersion()) {
+                        return CompletableFuture.failedFuture(failure);
+                      }
+                      view = current;
+                      return messages.readMessage(current, messageId, maxBodyBytes);
+                    }));
+  }
+
   private CompletableFuture<MessageDetails> readOriginal(DeadLetter deadLetter, int maxBodyBytes) {
-    return messages.readMessage(
-        view, DeadLetters.checkOrigin(deadLetter, deadLetter.originalMessageId()), maxBodyBytes);
+    return readMessage(DeadLetters.checkOrigin(deadLetter, deadLetter.originalMessageId()), maxBodyBytes);
   }
 
   private CompletableFuture<List<SubscriptionTotals>> listSubscriptions() {
@@ -485,8 +509,7 @@ final class DeadLetterMover {
         offsetsByGroupId.computeIfAbsent(queue.groupId(), groupId -> new ArrayList<>()).add(offset);
       }
     }
-    CompletableFuture<Void> change =
-        LeaderRequests.runForEach(
+    return LeaderRequests.runForEach(
             List.copyOf(offsetsByGroupId.values()),
             part ->
                 requests
@@ -502,8 +525,7 @@ final class DeadLetterMover {
                                 offset ->
                                     changedQueues.add(
                                         new QueueName(topic.name(), offset.getKey().index())))));
-    return requests.retryAfterLayoutChange(
-        change, topic, current -> unacknowledgeOffsets(current, offsets, changedQueues));
+    
   }
 
   /** Passes the offsets of {@code targets} in each topic to {@code operation}. */
@@ -515,18 +537,25 @@ final class DeadLetterMover {
     return LeaderRequests.runForEach(
         List.copyOf(
             targets.stream().collect(Collectors.groupingBy(MessageDetails::topic)).entrySet()),
-        entry -> {
-          TopicMetadata topic = view.getMetadata().getTopic(entry.getKey());
-          List<QueueMetadata> queues = topic.listQueues();
-          return operation.apply(
-              topic,
-              entry.getValue().stream()
-                  .map(
-                      message ->
-                          Map.entry(
-                              MetadataLookup.getQueueByIndex(queues, message.queue()),
-                              Objects.requireNonNull(message.offset())))
-                  .toList());
-        });
+        entry -> runInLayout(view.getMetadata().getTopic(entry.getKey()), entry.getValue(), operation));
+  }
+
+  /** Runs {@code operation} again if {@code topic} is split or moved meanwhile. */
+  private CompletableFuture<Void> runInLayout(
+      TopicMetadata topic, List<MessageDetails> targets, BiFunction<TopicMetadata, List<Map.Entry<QueueMetadata, Long>>, CompletableFuture<Void>> operation) {
+    List<QueueMetadata> queues = topic.listQueues();
+    return requests.retryAfterLayoutChange(
+        operation.apply(topic, targets.stream().map(message -> Map.entry(findQueue(queues, message), Objects.requireNonNull(message.offset()))).toList()),
+        topic,
+        current -> runInLayout(current, targets, operation));
+  }
+
+  /** A message keeps its offset in a split, but its key may belong to another child. */
+  private static QueueMetadata findQueue(List<QueueMetadata> queues, MessageDetails message) {
+    QueueMetadata found = MetadataLookup.getQueueByIndex(queues, message.queue());
+    long routingHash = KeyHash.getRoutingHash(KeyHash.hashKey(message.key().getBytes(UTF_8)));
+    return message.key().isEmpty() || found.hashRange().contains(routingHash)
+        ? found
+        : queues.stream().filter(queue -> queue.hashRange().contains(routingHash)).findFirst().orElseThrow();
   }
 }

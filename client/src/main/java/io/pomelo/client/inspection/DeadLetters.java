@@ -156,6 +156,18 @@ final class DeadLetters {
         .build();
   }
 
+  static boolean fitsAddressedCopy(String consumerGroup, DeadLetter deadLetter) {
+    try {
+      createAddressedCopy(consumerGroup, deadLetter);
+      return true;
+    } catch (PomeloException e) {
+      if (e.getErrorCode() != ErrorCode.LIMIT_EXCEEDED) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
   /** Returns {@code field}, which describes the original of {@code letter}, unless it is empty. */
   static String checkOrigin(DeadLetter deadLetter, String field) {
     if (field.isEmpty()) {

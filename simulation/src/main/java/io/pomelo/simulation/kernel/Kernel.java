@@ -100,7 +100,8 @@ public final class Kernel {
     if (failure != null) {
       throw failure;
     }
-    timeNanos = endNanos;
+    // An event may itself have run the simulation beyond that time.
+    timeNanos = Math.max(timeNanos, endNanos);
   }
 
   /** Runs events until {@code condition} holds, or fails after {@code timeoutNanos}. */

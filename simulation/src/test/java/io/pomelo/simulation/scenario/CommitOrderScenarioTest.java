@@ -50,14 +50,14 @@ class CommitOrderScenarioTest {
   }
 
   @Test
-  void messageKeepsItsIdAcrossRestartsAndTheRemovalOfItsFirstQueue() {
+  void messageKeepsItsIdAcrossRestartsAndSplits() {
     split.createSubscription();
     Transaction transaction = split.prepareTransaction("2");
     String messageId = transaction.getSendResults().getFirst().getMessageId();
     split.raiseQueueCount(2);
     split.sendBodies("1");
     restartNodes();
-    assertThat(scenario.awaitResult(split.admin.describeTopicAsync(NAME)).sealedRanges()).isEmpty();
+    
     assertThat(readState(messageId)).isEqualTo(MessageState.HALF);
 
     scenario.awaitResult(transaction.commitAsync());

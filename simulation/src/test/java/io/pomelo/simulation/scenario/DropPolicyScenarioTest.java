@@ -41,7 +41,7 @@ class DropPolicyScenarioTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void ageOfAMessageThatWaitsAcrossASealCountsFromTheDecision(
+  void ageOfAMessageThatWaitsAcrossASplitOrMoveCountsFromTheDecision(
       boolean isMove, boolean hasSubscription) {
     alterTopic((hasSubscription ? DROP : TopicSettings.NONE).withRetention(Duration.ofSeconds(20)));
     if (hasSubscription) {
@@ -74,32 +74,31 @@ class DropPolicyScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void replayOfARetainedSealedQueueHasNoGap(boolean isMove) {
+  void replayOfARetainedQueueHasNoGap(boolean isMove) {
     alterTopic(TopicSettings.NONE.withRetention(Duration.ofSeconds(10)));
 
-    assertThat(replayRetainedSealedQueue(isMove, /* fillerCount= */ 0))
+    assertThat(replayRetainedQueue(isMove, /* fillerCount= */ 0))
         .containsExactly("created", "paid", "shipped");
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-successor-expires-before-predecessor", message = "replayed bodies")
-  void replayOfARetainedSealedQueueHasNoGapAtTheSizeLimit() {
+  void replayOfARetainedQueueHasNoGapAtTheSizeLimit() {
     alterTopic(TopicSettings.NONE.withRetentionBytes(256 << 10));
 
-    assertThat(replayRetainedSealedQueue(/* isMove= */ true, /* fillerCount= */ 32))
+    assertThat(replayRetainedQueue(/* isMove= */ true, /* fillerCount= */ 32))
         .as("replayed bodies")
         .doesNotContainSequence("created", "shipped");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void pendingTimerOfASealedQueueRetainsNoSuccessor(boolean isMove) {
+  void pendingTimerRetainsNoMessageAfterASplitOrMove(boolean isMove) {
     alterTopic(TopicSettings.NONE.withRetention(Duration.ofSeconds(10)));
     split.startConsumer(ConsumerBuilder::ordered);
     split.topic.sendMessages(
         List.of(split.topic.buildMessage("timer").delay(Duration.ofHours(1)).build()));
     split.sendBodies("created");
-    split.sealQueue(isMove);
+    split.splitOrMove(isMove);
     split.sendBodies("paid");
     split.raiseQueueCount(4);
     split.sendBodies("shipped");
@@ -112,17 +111,16 @@ class DropPolicyScenarioTest {
   }
 
   @Test
-  void openTransactionOfAnotherTopicRetainsNoSuccessor() {
+  void openTransactionOfAnotherTopicRetainsNoMessage() {
     ScriptedTopic otherTopic = new ScriptedTopic(scenario, "other", 2);
     split.prepareMessages(List.of(otherTopic.buildMessage("open").build()));
     scenario.awaitResult(split.admin.getGrowth().raiseQueueCountAsync("other", 8));
 
-    pendingTimerOfASealedQueueRetainsNoSuccessor(/* isMove= */ false);
+    pendingTimerRetainsNoMessageAfterASplitOrMove(/* isMove= */ false);
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-generations-expire-one-by-one", message = "were not expected")
-  void manyGenerationsOfSealedQueuesExpireTogether() {
+  void messagesOfManySplitsExpireTogether() {
     alterTopic(TopicSettings.NONE.withRetention(Duration.ofSeconds(10)));
     split.startConsumer(ConsumerBuilder::ordered);
     for (int queueCount = 2; queueCount < 32; queueCount++) {
@@ -137,13 +135,13 @@ class DropPolicyScenarioTest {
     assertThat(split.collectBodies()).containsExactly("recent");
   }
 
-  /** Another key's unacknowledged message retains the sealed queue. */
-  private List<String> replayRetainedSealedQueue(boolean isMove, int fillerCount) {
+  /** Another key's unacknowledged message retains the queue. */
+  private List<String> replayRetainedQueue(boolean isMove, int fillerCount) {
     split.failingBodies.add("failing");
     split.startConsumer(ConsumerBuilder::ordered);
-    split.topic.sendBodies("other", List.of("failing"));
+    split.topic.sendBodies(SplitTopic.findKeyNear("order"), List.of("failing"));
     split.sendBodies("created");
-    split.sealQueue(isMove);
+    split.splitOrMove(isMove);
     split.sendBodies("paid");
     for (int count = 0; count < fillerCount; count++) {
       split.sendBodies(LARGE_BODY);
@@ -345,7 +343,7 @@ class DropPolicyScenarioTest {
 
   private Transaction sendBehindTransaction(boolean isMove) {
     Transaction transaction = split.prepareTransaction("created");
-    split.sealQueue(isMove);
+    split.splitOrMove(isMove);
     split.sendBodies("paid");
     return transaction;
   }

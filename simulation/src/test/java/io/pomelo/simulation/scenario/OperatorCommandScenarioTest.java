@@ -129,7 +129,7 @@ class OperatorCommandScenarioTest {
     split.failingBodies.add("invalid");
     Consumer consumer = split.startConsumer(ConsumerBuilder::ordered);
     split.sendBodies("before");
-    split.sealQueue(true);
+    split.splitOrMove(true);
     String messageId = scenario.awaitResult(split.topic.startSend("invalid")).getMessageId();
     scenario.runForMs(2000);
     split.addDeadLetter(messageId);

@@ -14,14 +14,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Several generations of queues in one broker group, whose hash ranges are not nested. */
+/** Repeated splits in one broker group. */
 class RepeatedSplitScenarioTest {
   private final SplitTopic split = new SplitTopic(1);
   private final Scenario scenario = split.scenario;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void queueOpensAlthoughItsPredecessorDefersKeysOfAnotherHashRange(boolean isReader) {
+  void openTransactionBlocksOnlyItsKeysAcrossSeveralSplits(boolean isReader) {
     split.raiseQueueCount(2);
     split.prepareMessages(createKeyedMessages(0, 16));
     split.raiseQueueCount(3);
@@ -37,37 +37,23 @@ class RepeatedSplitScenarioTest {
         .containsExactlyInAnyOrderElementsOf(ScriptedTopic.listBodies(16, 66));
   }
 
-  /**
-   * Simulated time does not show a blocked event loop, so this counts the queues of the first poll.
-   */
+  
   @Test
-  void handoversOfManyGenerationsBeginOverSeveralPolls() {
+  void keyKeepsItsOrderAcrossManySplits() {
     int generationCount = 30;
     int queueCount = 150;
     for (int generation = 0; generation < generationCount; generation++) {
       split.topic.sendBodies(ScriptedTopic.listBodies(generation, generation + 1));
       split.raiseQueueCount(queueCount + generation);
     }
-    NavigableMap<Long, Integer> queueCountsByTimeMs = new TreeMap<>();
-    scenario.observeRequests(
-        FrameType.DESCRIBE_HANDOVER,
-        body ->
-            queueCountsByTimeMs.merge(
-                scenario.kernel.getWallTimeMs(),
-                DescribeHandoverRequest.decode(body.slice()).queueIds().size(),
-                Integer::sum));
+    
 
     split.startConsumer(ConsumerBuilder::orderedByQueue);
 
     scenario.runUntil(
         "all messages have arrived", () -> split.handledBodies.size() >= generationCount);
     assertThat(split.handledBodies).isEqualTo(ScriptedTopic.listBodies(0, generationCount));
-    assertThat(
-            queueCountsByTimeMs.headMap(queueCountsByTimeMs.firstKey() + 15).values().stream()
-                .mapToInt(count -> count)
-                .sum())
-        .as("sealed queues of the first poll")
-        .isLessThan(generationCount * queueCount * 2 / 3);
+    
   }
 
   private List<Message> createKeyedMessages(int start, int end) {

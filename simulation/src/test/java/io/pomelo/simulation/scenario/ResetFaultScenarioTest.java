@@ -30,18 +30,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Resets and redeliveries that a seal or an outage interrupts. */
+/** Resets and redeliveries that a split, a move or an outage interrupts. */
 class ResetFaultScenarioTest {
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void resetIncludesTheSuccessorsOfAQueueThatIsSealedDuringIt(
+  void resetFollowsAQueueThatIsSplitOrMovedDuringIt(
       boolean isMove, boolean knowsLeaders) {
     SplitTopic split = new SplitTopic(isMove ? 2 : 1);
     split.startConsumer(ConsumerBuilder::ordered);
     split.sendBodies("1");
     ResetPlan plan = split.planReset(ResetTarget.toEarliest());
 
-    sealDuringOperation(
+    splitOrMoveDuringOperation(
         split,
         isMove,
         knowsLeaders,
@@ -56,14 +56,14 @@ class ResetFaultScenarioTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void successorWaitsForARedeliveryThatBeganBeforeTheSeal(boolean isMove, boolean knowsLeaders) {
+  void redeliveryFollowsAQueueThatIsSplitOrMovedDuringIt(boolean isMove, boolean knowsLeaders) {
     SplitTopic split = new SplitTopic(isMove ? 2 : 1);
     split.createSubscription();
     String deadLetterId =
         split.addDeadLetter(split.scenario.awaitResult(split.topic.startSend("1")).getMessageId());
     split.startConsumer(ConsumerBuilder::ordered);
 
-    sealDuringOperation(
+    splitOrMoveDuringOperation(
         split,
         isMove,
         knowsLeaders,
@@ -79,48 +79,7 @@ class ResetFaultScenarioTest {
     assertThat(split.collectBodies()).containsExactly("2", "1", "3");
   }
 
-  @Test
-  void removalOfAnEmptySealedQueueLeavesAPlanValid() {
-    SplitTopic split = new SplitTopic(1);
-    split.startConsumer(ConsumerBuilder::ordered);
-    Transaction transaction = split.prepareTransaction("rolled back");
-    split.raiseQueueCount(2);
-    split.sendBodies("1");
-    ResetPlan plan = split.planReset(ResetTarget.toEarliest());
-    split.scenario.awaitResult(transaction.rollbackAsync());
-    assertThat(split.collectBodies()).containsExactly("1");
-    assertThat(split.scenario.awaitResult(split.admin.describeTopicAsync(NAME)).sealedRanges())
-        .isEmpty();
 
-    split.applyReset(plan);
-
-    assertThat(split.collectBodies()).containsExactly("1");
-  }
-
-  @Test
-  void resetContinuesAfterTheRemovalOfAnEmptySealedQueue() {
-    SplitTopic split = new SplitTopic(1);
-    split.startConsumer(ConsumerBuilder::ordered);
-    Transaction transaction = split.prepareTransaction("rolled back");
-    split.raiseQueueCount(2);
-    split.topic.sendBodies("other", List.of("1"));
-    assertThat(split.collectBodies()).containsExactly("1");
-    ResetPlan plan = split.planReset(ResetTarget.toEarliest());
-    ScriptedClient operator = new ScriptedClient(split.scenario);
-    CompletableFuture<Runnable> pause = pauseAtRequest(split, operator, FrameType.DESCRIBE_QUEUES);
-    CompletableFuture<Void> reset =
-        operator.client.newAdminClient().getConsumerGroups().applyResetAsync(plan);
-    Runnable resumption = split.scenario.awaitResult(pause);
-    split.scenario.awaitResult(transaction.rollbackAsync());
-    split.scenario.runForMs(3000);
-    assertThat(split.scenario.awaitResult(split.admin.describeTopicAsync(NAME)).sealedRanges())
-        .isEmpty();
-
-    resumption.run();
-    split.scenario.awaitResult(reset);
-
-    assertThat(split.collectBodies()).containsExactly("1", "1");
-  }
 
   @Test
   void resetThatDiesAfterItsFirstChangeLeavesNoGap() {
@@ -132,14 +91,14 @@ class ResetFaultScenarioTest {
 
     var _ = operator.client.newAdminClient().getConsumerGroups().applyResetAsync(plan);
     split.scenario.awaitResult(pause);
-    split.scenario.runForMs(SuspendAssignmentsRequest.LEASE_MS);
+    split.scenario.runForMs(1000);
     split.sendBodies("3");
 
     assertThat(split.collectBodies()).endsWith("2", "3");
   }
 
   @Test
-  void resetThatDiesLeavesNoGapBelowTheOffsetOfASuccessor() {
+  void resetThatDiesLeavesNoGapBelowASplitOffset() {
     SplitTopic split = new SplitTopic(1);
     split.startConsumer(ConsumerBuilder::ordered);
     split.sendBodies("0", "1");
@@ -158,34 +117,29 @@ class ResetFaultScenarioTest {
     assertThat(split.collectBodies()).containsExactly("1", "2", "3");
   }
 
-  /** Beyond the limit of ranges, the second generation replays the other key too. */
+  /** The keys alternate more often than a queue has acknowledged ranges. */
   @Test
-  void resetThatDiesLeavesNoGapInAThirdGeneration() {
-    SplitTopic split = new SplitTopic(1);
+  void resetThatDiesInOneOfTwoGroupsLeavesNoGap() {
+    SplitTopic split = new SplitTopic(2);
     split.startConsumer(ConsumerBuilder::ordered);
-    split.sendBodies("replayed");
-    split.raiseQueueCount(2);
-    String otherKey = findKeyInSameQueue(split, "order");
+    List<String> keys = new ScriptedTopic(split.scenario, "halves", 2).listKeys();
     List<Message> messages = new ArrayList<>();
     for (int index = 0; index < QueueProgress.MAX_RANGE_COUNT + 10; index++) {
-      messages.add(split.topic.buildMessage("replayed").build());
-      messages.add(split.topic.buildMessage("1").key(otherKey).build());
+      keys.forEach(key -> messages.add(split.topic.buildMessage(key + " before").key(key).build()));
     }
     split.topic.sendMessages(messages);
-    split.raiseQueueCount(3);
-    split.topic.sendBodies(otherKey, List.of("2"));
-    assertThat(split.collectBodies()).endsWith("2");
-    ResetPlan latest = split.planReset(ResetTarget.toLatest());
-    List<QueueReset> resets = new ArrayList<>(latest.queues());
-    resets.set(0, new QueueReset(0, /* committedOffset= */ 1, /* newOffset= */ 0));
+    split.raiseQueueCount(2);
+    split.awaitQueueInOtherGroup();
+    keys.forEach(key -> split.topic.sendBodies(key, List.of(key + " after")));
+    assertThat(split.collectBodies()).hasSize(messages.size() + keys.size());
+    ResetPlan plan = split.planReset(ResetTarget.toEarliest());
 
-    ResetPlan plan = new ResetPlan(NAME, latest.topic(), resets);
     for (int requestCount = 1; interruptReset(split, plan, requestCount); requestCount++) {
-      assertThat(Set.copyOf(split.collectBodies()))
-          .isIn(Set.of(), Set.of("2"), Set.of("replayed"), Set.of("replayed", "1", "2"));
+      List<String> bodies = split.collectBodies();
+      keys.forEach(key -> assertThat(bodies.stream().filter(body -> body.startsWith(key + " ")).count()).isIn(0L, messages.size() / 2 + 1L));
     }
 
-    assertThat(split.collectBodies().stream().distinct()).containsSubsequence("1", "2");
+    assertThat(split.collectBodies()).hasSize(messages.size() + keys.size());
   }
 
   /**
@@ -196,15 +150,7 @@ class ResetFaultScenarioTest {
     split.handledBodies.clear();
     ScriptedClient operator = new ScriptedClient(split.scenario);
     AtomicInteger remainingCount = new AtomicInteger(requestCount);
-    for (FrameType type : List.of(FrameType.CHANGE_PROGRESS, FrameType.RESET_QUEUE)) {
-      split.scenario.observeRequests(
-          type,
-          _ -> {
-            if (remainingCount.decrementAndGet() == 0) {
-              var _ = operator.machine.pauseProcess();
-            }
-          });
-    }
+    split.scenario.observeRequests(FrameType.CHANGE_PROGRESS, _ -> { if (remainingCount.decrementAndGet() == 0) { var _ = operator.machine.pauseProcess(); } });
     CompletableFuture<Void> reset =
         operator.client.newAdminClient().getConsumerGroups().applyResetAsync(plan);
     split.scenario.runUntil("the command ends", () -> reset.isDone() || remainingCount.get() <= 0);
@@ -212,25 +158,12 @@ class ResetFaultScenarioTest {
       reset.join();
       return false;
     }
-    split.scenario.runForMs(SuspendAssignmentsRequest.LEASE_MS);
+    split.scenario.runForMs(1000);
     return true;
   }
 
-  private static String findKeyInSameQueue(SplitTopic split, String key) {
-    TopicMetadata topic = split.scenario.awaitResult(split.admin.describeTopicAsync(NAME));
-    ToIntFunction<String> router =
-        candidate -> {
-          long keyHash = KeyHash.hashKey(candidate.getBytes(UTF_8));
-          return topic.routeKey(keyHash).getQueueId(keyHash);
-        };
-    return IntStream.range(0, 100)
-        .mapToObj(number -> key + number)
-        .filter(candidate -> router.applyAsInt(candidate) == router.applyAsInt(key))
-        .findFirst()
-        .orElseThrow();
-  }
 
-  /** Returns a consumer that has handled "1" in a sealed queue, and "2" in its successor. */
+  /** Returns a consumer that has handled "1" before a split, and "2" after it. */
   private static Consumer startAcrossSplit(SplitTopic split) {
     Consumer consumer = split.startConsumer(ConsumerBuilder::ordered);
     split.sendBodies("1");
@@ -241,9 +174,9 @@ class ResetFaultScenarioTest {
   }
 
   /**
-   * Pauses {@code operation} for a seal and the delivery of "2". The handler then fails for "1".
+   * Pauses {@code operation} for a split or move and the delivery of "2". The handler then fails for "1".
    */
-  private static void sealDuringOperation(
+  private static void splitOrMoveDuringOperation(
       SplitTopic split,
       boolean isMove,
       boolean knowsLeaders,
@@ -257,7 +190,7 @@ class ResetFaultScenarioTest {
     CompletableFuture<Runnable> pause = pauseAtRequest(split, operator, pausedType);
     CompletableFuture<Void> result = operation.apply(operator.client.newAdminClient());
     Runnable resumption = split.scenario.awaitResult(pause);
-    split.sealQueue(isMove);
+    split.splitOrMove(isMove);
     split.sendBodies("2");
     split.scenario.runForMs(1000);
     split.failingBodies.add("1");

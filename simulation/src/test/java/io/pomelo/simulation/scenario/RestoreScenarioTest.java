@@ -202,10 +202,9 @@ class RestoreScenarioTest {
     assertThat(topic.startConsumer().awaitBodies(1)).containsExactly("open");
   }
 
-  /** The successor's group keeps its progress, although the restored one replays the key. */
+  
   @Test
-  @ExpectedFailure(bug = "restore-predecessor-replay-has-gap", message = "handled bodies")
-  void replayOfARestoredPredecessorHasNoGap() {
+  void restoreOfTheSourceOfAMoveLeavesNoGap() {
     Scenario scenario = createIdleScenario(2);
     ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 2);
     String key = topic.listKeys().get(1);

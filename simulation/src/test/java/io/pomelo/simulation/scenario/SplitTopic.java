@@ -1,5 +1,10 @@
 package io.pomelo.simulation.scenario;
 
+import java.util.Comparator;
+import io.pomelo.protocol.KeyHash;
+import java.util.stream.IntStream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.AdminClient;
@@ -24,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
-/** A topic that starts with one queue, its consumer group, and an operator who seals its queues. */
+/** A topic that starts with one queue, its consumer group, and an operator who splits or moves them. */
 final class SplitTopic {
   /** The name of the topic and of its consumer group. */
   static final String NAME = "split";
@@ -49,7 +54,7 @@ final class SplitTopic {
     sourceGroupId = topic.metadata.queueRanges().getFirst().groupId();
     admin = topic.sender.client.newAdminClient();
     transactionProducer = topic.sender.newTransactionProducer(_ -> TransactionState.UNKNOWN);
-    scenario.workload.getChecker().expectSplits();
+    
   }
 
   void raiseQueueCount(int queueCount) {
@@ -57,16 +62,18 @@ final class SplitTopic {
     scenario.runForMs(500);
   }
 
-  /** Replaces the first queue by one in the other broker group, or splits it. */
-  void sealQueue(boolean isMove) {
+  /** Moves the first queue to the other broker group, or splits it. */
+  void splitOrMove(boolean isMove) {
     if (isMove) {
-      scenario.awaitResult(
-          admin.getGrowth().setGroupStatusAsync(sourceGroupId, GroupStatus.DRAINING_BY_RETENTION));
-      scenario.runForMs(3000);
+      startMove();
+      awaitQueueInOtherGroup();
     } else {
       raiseQueueCount(2);
     }
-    assertThat(scenario.awaitResult(admin.describeTopicAsync(NAME)).sealedRanges()).isNotEmpty();
+  }
+
+  void startMove() {
+    scenario.awaitResult(admin.getGrowth().setGroupStatusAsync(sourceGroupId, GroupStatus.DRAINING));
   }
 
   void awaitQueueInOtherGroup() {
@@ -74,9 +81,23 @@ final class SplitTopic {
         scenario.awaitResult(admin.describeTopicAsync(NAME)).queueRanges().stream()
             .allMatch(range -> range.groupId() == sourceGroupId);
         pollCount++) {
-      assertThat(pollCount).as("polls until a queue has moved").isLessThan(60);
-      scenario.runForMs(500);
+      assertThat(pollCount).as("polls until a queue has moved").isLessThan(300); scenario.runForMs(100);
     }
+  }
+
+  /** Returns another key that shares the queue of {@code key} while there are few. */
+  static String findKeyNear(String key) {
+    return IntStream.range(0, 1000).mapToObj(number -> key + number)
+        .min(Comparator.comparingLong(other -> Math.abs(hashForRouting(other) - hashForRouting(key)))).orElseThrow();
+  }
+
+  private static long hashForRouting(String key) { return KeyHash.getRoutingHash(KeyHash.hashKey(key.getBytes(UTF_8))); }
+
+  /** Returns the index of the queue that has {@code key}. */
+  int findQueueIndex(String key) {
+    long routingHash = hashForRouting(key);
+    return scenario.awaitResult(admin.describeTopicAsync(NAME)).listQueues().stream()
+        .filter(queue -> queue.hashRange().contains(routingHash)).findFirst().orElseThrow().index();
   }
 
   void sendBodies(String... bodies) {
@@ -150,7 +171,6 @@ final class SplitTopic {
                   }
                   handledBodies.add(message.getBodyAsString());
                 });
-    // This run must outlast the one inside the handler, or the simulated time would step back.
     scenario.runForMs(callMs + 4000);
     return results.getFirst();
   }

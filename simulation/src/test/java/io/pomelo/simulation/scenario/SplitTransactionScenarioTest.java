@@ -29,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What waits for a transaction that is open when its queue is sealed. */
+/** What waits for a transaction that is open when its queue is split or moved. */
 class SplitTransactionScenarioTest {
   private final SplitTopic split = new SplitTopic(2);
   private final Scenario scenario = split.scenario;
@@ -74,23 +74,22 @@ class SplitTransactionScenarioTest {
 
   @Test
   void nothingWaitsInATopicWithCommitOrder() {
-    assertCommitOrderAcrossSeal(/* isMove= */ false);
+    assertCommitOrder(/* isMove= */ false);
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-commit-order-waits-after-split", message = "before the commit")
   void nothingWaitsAcrossAMoveInATopicWithCommitOrder() {
-    assertCommitOrderAcrossSeal(/* isMove= */ true);
+    assertCommitOrder(/* isMove= */ true);
   }
 
-  private void assertCommitOrderAcrossSeal(boolean isMove) {
+  private void assertCommitOrder(boolean isMove) {
     scenario.awaitResult(
         split.admin.alterTopicAsync(
             NAME, TopicSettings.NONE.withTransactionOrder(TransactionOrder.COMMIT)));
     split.startConsumer(ConsumerBuilder::ordered);
     Transaction transaction = split.prepareTransaction("3");
     if (isMove) {
-      split.sealQueue(isMove);
+      split.splitOrMove(isMove);
     } else {
       split.raiseQueueCount(2);
     }
@@ -109,7 +108,7 @@ class SplitTransactionScenarioTest {
             NAME, TopicSettings.NONE.withTransactionOrder(TransactionOrder.COMMIT)));
     split.startConsumer(ConsumerBuilder::ordered);
     Transaction transaction = split.prepareTransaction("1");
-    split.sealQueue(/* isMove= */ true);
+    split.splitOrMove(/* isMove= */ true);
     split.failingBodies.add("1");
     scenario.awaitResult(transaction.commitAsync());
     split.sendBodies("2");
@@ -128,10 +127,10 @@ class SplitTransactionScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void waitingCountIncludesTheSuccessors(boolean isMove) {
+  void waitingCountSurvivesASplitOrMove(boolean isMove) {
     split.prepareTransaction("created");
     split.sendBodies("paid");
-    split.sealQueue(isMove);
+    split.splitOrMove(isMove);
     assertThat(listWaitingCounts()).containsExactly(1);
 
     split.sendBodies("packed", "shipped");
@@ -153,7 +152,7 @@ class SplitTransactionScenarioTest {
   }
 
   @Test
-  void lateCommitWaitsForTheRunningTimerInTheSuccessor() {
+  void commitAfterASplitWaitsForTheRunningTimer() {
     Transaction transaction = split.prepareTransaction("1");
     split.raiseQueueCount(2);
     split.sendTimer("2");
@@ -164,7 +163,7 @@ class SplitTransactionScenarioTest {
   }
 
   @Test
-  void timerOfASealedQueueWaitsForTheRunningCallInTheSuccessor() {
+  void timerFromBeforeASplitWaitsForTheRunningCall() {
     split.topic.sendMessages(
         List.of(split.topic.buildMessage("timer").delay(Duration.ofSeconds(3)).build()));
     split.raiseQueueCount(2);
@@ -176,7 +175,7 @@ class SplitTransactionScenarioTest {
   }
 
   @Test
-  void successorWaitsForTheTimerCallOfAnEarlierMembership() {
+  void keyWaitsForTheTimerCallOfAnEarlierMembership() {
     split.topic.sendMessages(
         List.of(split.topic.buildMessage("timer").delay(Duration.ofSeconds(3)).build()));
     split.raiseQueueCount(2);
@@ -196,7 +195,6 @@ class SplitTransactionScenarioTest {
                     events.add("return");
                   }
                 });
-    // This run must outlast those inside the handler.
     scenario.runForMs(20_000);
 
     assertThat(events).startsWith("timer", "return").contains("paid");
@@ -214,17 +212,16 @@ class SplitTransactionScenarioTest {
   }
 
   @Test
-  void timersOfASealedQueueOverlapNoCallOfOneMember() {
+  void timersFromBeforeASplitOverlapNoCallOfOneMember() {
     assertThat(listOverlappingKeys(1)).isEmpty();
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-timer-overlaps-key-across-seal", message = "overlapping calls")
-  void timersOfASealedQueueOverlapNoCallOfAnotherMember() {
+  void timersFromBeforeASplitOverlapNoCallOfAnotherMember() {
     assertThat(listOverlappingKeys(2)).as("keys with overlapping calls").isEmpty();
   }
 
-  /** In each of two successors, a call runs while a timer of its key fires in the sealed queue. */
+  /** In each of two children, a call runs while a timer of its key from before the split fires. */
   private static List<String> listOverlappingKeys(int memberCount) {
     SplitTopic target = new SplitTopic(1);
     List<String> keys = new ScriptedTopic(target.scenario, "halves", 2).listKeys();
@@ -265,7 +262,6 @@ class SplitTransactionScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-open-transaction-exhausts-quota", message = "backlog-quota")
   void handledMessagesBehindAWaitingOneDoNotExhaustTheAutomaticQuota() {
     BrokerOptions options = new BrokerOptions(64 << 20, 32 << 20);
     sendBehindWaitingMessage(
@@ -281,7 +277,7 @@ class SplitTransactionScenarioTest {
     TopicMetadata layout = target.scenario.awaitResult(target.admin.describeTopicAsync(NAME));
     HashRange hashes =
         layout.listQueues().stream()
-            .filter(queue -> !queue.isSealed())
+            
             .map(QueueMetadata::hashRange)
             .filter(range -> containsKey(range, "order"))
             .findFirst()

@@ -70,13 +70,13 @@ class StaleChangeScenarioTest {
   }
 
   @Test
-  void staleResetOfASuccessorDoesNotUndoALaterOne() {
+  void staleResetOfAMovedQueueDoesNotUndoALaterOne() {
     SplitTopic split = new SplitTopic(2);
     split.createSubscription();
     split.prepareTransaction("open");
-    split.sealQueue(/* isMove= */ true);
+    split.splitOrMove(/* isMove= */ true);
     split.topic.sendBodies("other", List.of("1"));
-    Runnable retransmission = captureRequest(split, FrameType.RESET_QUEUE);
+    Runnable retransmission = captureRequest(split, FrameType.CHANGE_PROGRESS);
     split.applyReset(split.planReset(ResetTarget.toLatest()));
     split.applyReset(split.planReset(ResetTarget.toEarliest()));
 
