@@ -51,7 +51,7 @@ slower than its release and the next assignment.
 | A start at the latest | A move waits for a provisional start. A subscription that the source did not know starts at the end if its consumer is still waiting for the source, and otherwise at 0 | S |
 | An operator's `dead-letter add` | Interrupts a hung call under a lease, also after a move | H, S |
 | An open transaction, a timer | They reach the key's one queue, so its owner orders them | `SplitTransactionScenarioTest` |
-| A closing member | It keeps only the keys of its calls. A move waits for it, since it joins no other group | `HandlerPoolTest`, S |
+| A closing member | It keeps only the keys of its calls, and still joins the target of a move. Making the move wait instead left a window of one round trip | `HandlerPoolTest`, S |
 | A topic's deletion, a restore | Leases end with their subscription or membership | K |
 | Memory | A lease counts as 4 acknowledged ranges and one for each key. Without that memory, it keeps all keys | |
 | A client of 0.3 | Gets no queue with leased keys, sees a split as a revocation, and releases a moving shard before the freeze | K, `SubscriptionMoverTest` |

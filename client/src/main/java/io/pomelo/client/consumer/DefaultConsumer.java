@@ -199,9 +199,7 @@ final class DefaultConsumer implements Consumer {
 
   private void pollComponents() {
     handlerPool.poll();
-    if (!closing) {
-      sourceSet.followLayouts();
-    }
+    sourceSet.followLayouts();
     Collection<MessageSource> sources = sourceSet.listSources();
     sourceSet.pollSources();
     if (closing) {

@@ -1,9 +1,7 @@
 package io.pomelo.client.inspection;
 
-import io.pomelo.protocol.KeyHash;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.pomelo.client.DeadLetterAdmin.RESOLVING_GROUP;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.client.DeadLetter;
@@ -17,6 +15,7 @@ import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.RequestException;
 import io.pomelo.client.consumer.retry.FailureTopics;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.TopicNames;
@@ -60,9 +59,9 @@ final class DeadLetterMover {
   private record QueueName(String topic, int index) {}
 
   private final ClusterClient cluster;
-  
-/** Replaced when a split or a move has overtaken it. */
- private volatile MetadataLookup view;
+
+  /** Replaced when a split or a move has overtaken it. */
+  private volatile MetadataLookup view;
 
   private final Producer producer;
   private final String consumerGroup;
@@ -169,8 +168,7 @@ final class DeadLetterMover {
     return AsyncLoop.repeatStep(
         () ->
             batches.hasNext()
-                ? LeaderRequests.mapEach(
-                        batches.next(), id -> readMessage(id, maxBodyBytes))
+                ? LeaderRequests.mapEach(batches.next(), id -> readMessage(id, maxBodyBytes))
                     .thenCompose(copies -> resolveBatch(copies, delivery))
                     .thenApply(resolved -> true)
                 : CompletableFuture.completedFuture(false));
@@ -205,14 +203,18 @@ final class DeadLetterMover {
                     topics ->
                         sendCopies(
                             deadLetters,
-                            deadLetter -> isAddressable(deadLetter, topics)
+                            deadLetter ->
+                                isAddressable(deadLetter, topics)
                                     ? DeadLetters.createAddressedCopy(consumerGroup, deadLetter)
                                     : DeadLetters.createRetryCopy(consumerGroup, deadLetter))));
   }
 
-  /** Only the retry and dead-letter topics have room for the origin beside the largest properties. */
+  /**
+   * Only the retry and dead-letter topics have room for the origin beside the largest properties.
+   */
   private boolean isAddressable(DeadLetter deadLetter, List<String> addressableTopics) {
-    return addressableTopics.contains(deadLetter.topic()) && DeadLetters.fitsAddressedCopy(consumerGroup, deadLetter);
+    return addressableTopics.contains(deadLetter.topic())
+        && DeadLetters.fitsAddressedCopy(consumerGroup, deadLetter);
   }
 
   /** Lists the letters' topics whose members would receive an {@link AddressedCopy}. */
@@ -441,18 +443,22 @@ final class DeadLetterMover {
         .readMessage(usedView, messageId, maxBodyBytes)
         .exceptionallyCompose(
             failure ->
-                requests.loadView().thenCompose(
-                    current -> {
-                      if (current.getMetadata().getVersion() == usedView.getMetadata().getVersion()) {
-                        return CompletableFuture.failedFuture(failure);
-                      }
-                      view = current;
-                      return messages.readMessage(current, messageId, maxBodyBytes);
-                    }));
+                requests
+                    .loadView()
+                    .thenCompose(
+                        current -> {
+                          if (current.getMetadata().getVersion()
+                              == usedView.getMetadata().getVersion()) {
+                            return CompletableFuture.failedFuture(failure);
+                          }
+                          view = current;
+                          return messages.readMessage(current, messageId, maxBodyBytes);
+                        }));
   }
 
   private CompletableFuture<MessageDetails> readOriginal(DeadLetter deadLetter, int maxBodyBytes) {
-    return readMessage(DeadLetters.checkOrigin(deadLetter, deadLetter.originalMessageId()), maxBodyBytes);
+    return readMessage(
+        DeadLetters.checkOrigin(deadLetter, deadLetter.originalMessageId()), maxBodyBytes);
   }
 
   private CompletableFuture<List<SubscriptionTotals>> listSubscriptions() {
@@ -510,22 +516,21 @@ final class DeadLetterMover {
       }
     }
     return LeaderRequests.runForEach(
-            List.copyOf(offsetsByGroupId.values()),
-            part ->
-                requests
-                    .changeProgress(
-                        new SubscriptionId(consumerGroup, topic.topicId()),
-                        /* createsSubscription= */ false,
-                        Action.REDELIVER,
-                        part,
-                        topic.layoutVersion())
-                    .thenRun(
-                        () ->
-                            part.forEach(
-                                offset ->
-                                    changedQueues.add(
-                                        new QueueName(topic.name(), offset.getKey().index())))));
-    
+        List.copyOf(offsetsByGroupId.values()),
+        part ->
+            requests
+                .changeProgress(
+                    new SubscriptionId(consumerGroup, topic.topicId()),
+                    /* createsSubscription= */ false,
+                    Action.REDELIVER,
+                    part,
+                    topic.layoutVersion())
+                .thenRun(
+                    () ->
+                        part.forEach(
+                            offset ->
+                                changedQueues.add(
+                                    new QueueName(topic.name(), offset.getKey().index())))));
   }
 
   /** Passes the offsets of {@code targets} in each topic to {@code operation}. */
@@ -537,15 +542,26 @@ final class DeadLetterMover {
     return LeaderRequests.runForEach(
         List.copyOf(
             targets.stream().collect(Collectors.groupingBy(MessageDetails::topic)).entrySet()),
-        entry -> runInLayout(view.getMetadata().getTopic(entry.getKey()), entry.getValue(), operation));
+        entry ->
+            runInLayout(view.getMetadata().getTopic(entry.getKey()), entry.getValue(), operation));
   }
 
   /** Runs {@code operation} again if {@code topic} is split or moved meanwhile. */
   private CompletableFuture<Void> runInLayout(
-      TopicMetadata topic, List<MessageDetails> targets, BiFunction<TopicMetadata, List<Map.Entry<QueueMetadata, Long>>, CompletableFuture<Void>> operation) {
+      TopicMetadata topic,
+      List<MessageDetails> targets,
+      BiFunction<TopicMetadata, List<Map.Entry<QueueMetadata, Long>>, CompletableFuture<Void>>
+          operation) {
     List<QueueMetadata> queues = topic.listQueues();
     return requests.retryAfterLayoutChange(
-        operation.apply(topic, targets.stream().map(message -> Map.entry(findQueue(queues, message), Objects.requireNonNull(message.offset()))).toList()),
+        operation.apply(
+            topic,
+            targets.stream()
+                .map(
+                    message ->
+                        Map.entry(
+                            findQueue(queues, message), Objects.requireNonNull(message.offset())))
+                .toList()),
         topic,
         current -> runInLayout(current, targets, operation));
   }
@@ -556,6 +572,9 @@ final class DeadLetterMover {
     long routingHash = KeyHash.getRoutingHash(KeyHash.hashKey(message.key().getBytes(UTF_8)));
     return message.key().isEmpty() || found.hashRange().contains(routingHash)
         ? found
-        : queues.stream().filter(queue -> queue.hashRange().contains(routingHash)).findFirst().orElseThrow();
+        : queues.stream()
+            .filter(queue -> queue.hashRange().contains(routingHash))
+            .findFirst()
+            .orElseThrow();
   }
 }

@@ -57,7 +57,7 @@ class CommitOrderScenarioTest {
     split.raiseQueueCount(2);
     split.sendBodies("1");
     restartNodes();
-    
+
     assertThat(readState(messageId)).isEqualTo(MessageState.HALF);
 
     scenario.awaitResult(transaction.commitAsync());

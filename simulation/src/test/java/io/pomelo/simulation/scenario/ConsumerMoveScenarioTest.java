@@ -1,31 +1,29 @@
 package io.pomelo.simulation.scenario;
 
-import io.pomelo.protocol.metadata.GroupStatus;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.pomelo.protocol.metadata.ClusterMetadata;
-import java.util.concurrent.FutureTask;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.LinkedHashMap;
-import java.util.Deque;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.pomelo.client.PomeloClient;
-import java.time.Duration;
-import java.util.Map;
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.IntStream;
-import io.pomelo.client.ReceivedMessage;
-import io.pomelo.simulation.cluster.Machine;
-import org.junit.jupiter.api.Test;
-import io.pomelo.client.ConsumerBuilder;
-
 import static io.pomelo.simulation.scenario.SplitTopic.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.client.Consumer;
+import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.ReceivedMessage;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.GroupStatus;
+import io.pomelo.simulation.cluster.Machine;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Running consumers of a queue that is split or moved. */
 class ConsumerMoveScenarioTest {
@@ -38,13 +36,20 @@ class ConsumerMoveScenarioTest {
     long maxDelayMs;
 
     void handleMessage(ReceivedMessage message) {
-      numbersByKey.computeIfAbsent(message.getKey(), _ -> new ArrayList<>()).add(Integer.parseInt(message.getBodyAsString()));
-      maxDelayMs = Math.max(maxDelayMs, scenario.kernel.getWallTimeMs() - Long.parseLong(message.getProperties().get("sent")));
+      numbersByKey
+          .computeIfAbsent(message.getKey(), _ -> new ArrayList<>())
+          .add(Integer.parseInt(message.getBodyAsString()));
+      maxDelayMs =
+          Math.max(
+              maxDelayMs,
+              scenario.kernel.getWallTimeMs()
+                  - Long.parseLong(message.getProperties().get("sent")));
     }
 
     void assertEachMessageOnceFrom(int firstNumber) {
       assertThat(numbersByKey.keySet()).containsExactlyElementsOf(KEYS);
-      assertThat(numbersByKey.values()).containsOnly(IntStream.range(firstNumber, roundCount).boxed().toList());
+      assertThat(numbersByKey.values())
+          .containsOnly(IntStream.range(firstNumber, roundCount).boxed().toList());
     }
   }
 
@@ -71,6 +76,7 @@ class ConsumerMoveScenarioTest {
       history.assertEachMessageOnceFrom(0);
       assertThat(history.maxDelayMs).as("longest delay").isLessThan(MAX_PAUSE_MS);
     }
+    split.shutDownSource();
     scenario.checkPromises();
   }
 
@@ -79,7 +85,8 @@ class ConsumerMoveScenarioTest {
     History running = startMembers(1, client -> client.newConsumer("running"));
     History paused = startMembers(1, client -> client.newConsumer("paused"));
     ScriptedClient host = new ScriptedClient(scenario);
-    scenario.awaitResult(host.client.newConsumer("paused").topics(NAME).startAsync(paused::handleMessage));
+    scenario.awaitResult(
+        host.client.newConsumer("paused").topics(NAME).startAsync(paused::handleMessage));
     ScriptedClient onlyHost = new ScriptedClient(scenario);
     scenario.awaitResult(onlyHost.client.newConsumer("alone").topics(NAME).startAsync(_ -> {}));
     sendRounds(10);
@@ -92,15 +99,21 @@ class ConsumerMoveScenarioTest {
 
     running.assertEachMessageOnceFrom(0);
     assertThat(running.maxDelayMs).as("longest delay").isLessThan(MAX_PAUSE_MS);
-    assertThat(paused.numbersByKey.values()).allSatisfy(numbers -> assertThat(numbers.stream().distinct()).hasSize(roundCount).isSorted());
+    assertThat(paused.numbersByKey.values())
+        .allSatisfy(
+            numbers -> assertThat(numbers.stream().distinct()).hasSize(roundCount).isSorted());
   }
 
   @Test
   void consumersFollowAMoveThatTheControllerCannotPublish() {
-    List<History> histories = List.of(startMembers(2, client -> client.newConsumer(NAME)), startMembers(1, PomeloClient::newReader));
+    List<History> histories =
+        List.of(
+            startMembers(2, client -> client.newConsumer(NAME)),
+            startMembers(1, PomeloClient::newReader));
     List<Machine> controllers = scenario.cluster.getControllerGroup().getMachines();
     // One controller node of each broker group, so that both groups keep a majority.
-    Deque<Machine> victims = new ArrayDeque<>(List.of(controllers.getFirst(), controllers.getLast()));
+    Deque<Machine> victims =
+        new ArrayDeque<>(List.of(controllers.getFirst(), controllers.getLast()));
     var _ = scenario.beginMajorityOutage();
     scenario.observeBrokers(
         (_, broker) -> {
@@ -122,7 +135,10 @@ class ConsumerMoveScenarioTest {
   @ValueSource(booleans = {false, true})
   void startAtTheLatestDuringAChangeLeavesNoGap(boolean isMove) {
     sendRounds(5);
-    var _ = isMove ? split.admin.getGrowth().setGroupStatusAsync(split.sourceGroupId, GroupStatus.DRAINING) : split.admin.getGrowth().raiseQueueCountAsync(NAME, 4);
+    var _ =
+        isMove
+            ? split.admin.getGrowth().setGroupStatusAsync(split.sourceGroupId, GroupStatus.DRAINING)
+            : split.admin.getGrowth().raiseQueueCountAsync(NAME, 4);
     Map<History, Integer> firstRequiredNumbers = new LinkedHashMap<>();
     for (int index = 0; index < 24; index++) {
       History history = new History();
@@ -143,7 +159,13 @@ class ConsumerMoveScenarioTest {
         (history, required) ->
             assertThat(history.numbersByKey.values())
                 .hasSameSizeAs(KEYS)
-                .allSatisfy(numbers -> assertThat(numbers).isEqualTo(IntStream.range(Math.min(required, numbers.getFirst()), roundCount).boxed().toList())));
+                .allSatisfy(
+                    numbers ->
+                        assertThat(numbers)
+                            .isEqualTo(
+                                IntStream.range(Math.min(required, numbers.getFirst()), roundCount)
+                                    .boxed()
+                                    .toList())));
   }
 
   @ParameterizedTest
@@ -209,7 +231,11 @@ class ConsumerMoveScenarioTest {
   }
 
   private String findBlockingMessageId() {
-    return scenario.awaitResult(split.admin.getConsumerGroups().describeGroupAsync(NAME)).blockedKeys().getFirst().messageId();
+    return scenario
+        .awaitResult(split.admin.getConsumerGroups().describeGroupAsync(NAME))
+        .blockedKeys()
+        .getFirst()
+        .messageId();
   }
 
   /** Runs {@code action} inside a handler call for the topic's default key. */
@@ -234,7 +260,11 @@ class ConsumerMoveScenarioTest {
   private History startMembers(int count, Function<PomeloClient, ConsumerBuilder> builder) {
     History history = new History();
     for (int member = 0; member < count; member++) {
-      scenario.awaitResult(builder.apply(new ScriptedClient(scenario).client).topics(NAME).startAsync(history::handleMessage));
+      scenario.awaitResult(
+          builder
+              .apply(new ScriptedClient(scenario).client)
+              .topics(NAME)
+              .startAsync(history::handleMessage));
     }
     return history;
   }
@@ -255,8 +285,14 @@ class ConsumerMoveScenarioTest {
   private void sendRounds(int count) {
     for (int round = 0; round < count; round++) {
       for (String key : KEYS) {
-        var _ = split.topic.sender.producer.sendAsync(
-            split.topic.buildMessage(Integer.toString(roundCount)).key(key).property("sent", Long.toString(scenario.kernel.getWallTimeMs())).build());
+        var _ =
+            split.topic.sender.producer.sendAsync(
+                split
+                    .topic
+                    .buildMessage(Integer.toString(roundCount))
+                    .key(key)
+                    .property("sent", Long.toString(scenario.kernel.getWallTimeMs()))
+                    .build());
       }
       roundCount++;
       scenario.runForMs(40);

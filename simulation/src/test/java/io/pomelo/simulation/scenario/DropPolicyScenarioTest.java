@@ -13,7 +13,6 @@ import io.pomelo.client.MessageQuery;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.simulation.cluster.Machine;
 import java.time.Duration;
@@ -163,6 +162,7 @@ class DropPolicyScenarioTest {
     Transaction transaction = sendBehindTransaction(/* isMove= */ true);
     scenario.runForMs(40_000);
     scenario.awaitResult(transaction.commitAsync());
+    split.shutDownSource();
     try (Outage _ = scenario.beginMajorityOutage()) {
       scenario.cluster.getMachines().forEach(Machine::killProcess);
       scenario.awaitRecovery();

@@ -5,11 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.Message;
-import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.growth.DescribeHandoverRequest;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +33,6 @@ class RepeatedSplitScenarioTest {
         .containsExactlyInAnyOrderElementsOf(ScriptedTopic.listBodies(16, 66));
   }
 
-  
   @Test
   void keyKeepsItsOrderAcrossManySplits() {
     int generationCount = 30;
@@ -46,14 +41,12 @@ class RepeatedSplitScenarioTest {
       split.topic.sendBodies(ScriptedTopic.listBodies(generation, generation + 1));
       split.raiseQueueCount(queueCount + generation);
     }
-    
 
     split.startConsumer(ConsumerBuilder::orderedByQueue);
 
     scenario.runUntil(
         "all messages have arrived", () -> split.handledBodies.size() >= generationCount);
     assertThat(split.handledBodies).isEqualTo(ScriptedTopic.listBodies(0, generationCount));
-    
   }
 
   private List<Message> createKeyedMessages(int start, int end) {

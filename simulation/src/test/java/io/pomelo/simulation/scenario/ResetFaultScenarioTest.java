@@ -1,7 +1,6 @@
 package io.pomelo.simulation.scenario;
 
 import static io.pomelo.simulation.scenario.SplitTopic.NAME;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.AdminClient;
@@ -10,22 +9,14 @@ import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.DeadLetterAdmin.Resolution;
 import io.pomelo.client.Message;
 import io.pomelo.client.ResetPlan;
-import io.pomelo.client.ResetPlan.QueueReset;
 import io.pomelo.client.ResetTarget;
-import io.pomelo.client.Transaction;
-import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.inspection.SuspendAssignmentsRequest;
-import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,8 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ResetFaultScenarioTest {
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void resetFollowsAQueueThatIsSplitOrMovedDuringIt(
-      boolean isMove, boolean knowsLeaders) {
+  void resetFollowsAQueueThatIsSplitOrMovedDuringIt(boolean isMove, boolean knowsLeaders) {
     SplitTopic split = new SplitTopic(isMove ? 2 : 1);
     split.startConsumer(ConsumerBuilder::ordered);
     split.sendBodies("1");
@@ -78,8 +68,6 @@ class ResetFaultScenarioTest {
     split.failingBodies.clear();
     assertThat(split.collectBodies()).containsExactly("2", "1", "3");
   }
-
-
 
   @Test
   void resetThatDiesAfterItsFirstChangeLeavesNoGap() {
@@ -136,7 +124,10 @@ class ResetFaultScenarioTest {
 
     for (int requestCount = 1; interruptReset(split, plan, requestCount); requestCount++) {
       List<String> bodies = split.collectBodies();
-      keys.forEach(key -> assertThat(bodies.stream().filter(body -> body.startsWith(key + " ")).count()).isIn(0L, messages.size() / 2 + 1L));
+      keys.forEach(
+          key ->
+              assertThat(bodies.stream().filter(body -> body.startsWith(key + " ")).count())
+                  .isIn(0L, messages.size() / 2 + 1L));
     }
 
     assertThat(split.collectBodies()).hasSize(messages.size() + keys.size());
@@ -150,7 +141,13 @@ class ResetFaultScenarioTest {
     split.handledBodies.clear();
     ScriptedClient operator = new ScriptedClient(split.scenario);
     AtomicInteger remainingCount = new AtomicInteger(requestCount);
-    split.scenario.observeRequests(FrameType.CHANGE_PROGRESS, _ -> { if (remainingCount.decrementAndGet() == 0) { var _ = operator.machine.pauseProcess(); } });
+    split.scenario.observeRequests(
+        FrameType.CHANGE_PROGRESS,
+        _ -> {
+          if (remainingCount.decrementAndGet() == 0) {
+            var _ = operator.machine.pauseProcess();
+          }
+        });
     CompletableFuture<Void> reset =
         operator.client.newAdminClient().getConsumerGroups().applyResetAsync(plan);
     split.scenario.runUntil("the command ends", () -> reset.isDone() || remainingCount.get() <= 0);
@@ -161,7 +158,6 @@ class ResetFaultScenarioTest {
     split.scenario.runForMs(1000);
     return true;
   }
-
 
   /** Returns a consumer that has handled "1" before a split, and "2" after it. */
   private static Consumer startAcrossSplit(SplitTopic split) {
@@ -174,7 +170,8 @@ class ResetFaultScenarioTest {
   }
 
   /**
-   * Pauses {@code operation} for a split or move and the delivery of "2". The handler then fails for "1".
+   * Pauses {@code operation} for a split or move and the delivery of "2". The handler then fails
+   * for "1".
    */
   private static void splitOrMoveDuringOperation(
       SplitTopic split,

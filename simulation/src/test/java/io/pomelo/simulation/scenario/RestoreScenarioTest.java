@@ -14,7 +14,6 @@ import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionState;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.GroupStatus;
@@ -202,7 +201,6 @@ class RestoreScenarioTest {
     assertThat(topic.startConsumer().awaitBodies(1)).containsExactly("open");
   }
 
-  
   @Test
   void restoreOfTheSourceOfAMoveLeavesNoGap() {
     Scenario scenario = createIdleScenario(2);

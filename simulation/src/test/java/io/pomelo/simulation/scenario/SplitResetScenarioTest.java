@@ -1,29 +1,23 @@
 package io.pomelo.simulation.scenario;
 
-import org.junit.jupiter.params.provider.CsvSource;
-
 import static io.pomelo.simulation.scenario.SplitTopic.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.DeadLetterAdmin.Resolution;
-import io.pomelo.client.GrowthAdmin;
 import io.pomelo.client.Message;
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.client.Transaction;
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.QueueProgress;
-import io.pomelo.protocol.metadata.GroupStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resets and starts of a subscription whose queue has been split or moved. */
@@ -40,22 +34,27 @@ class SplitResetScenarioTest {
     split.sendBodies("2");
     ResetPlan plan = split.planReset(ResetTarget.toEarliest());
 
-    assertThat(split.runDuringCall(callMs, () -> split.admin.getConsumerGroups().applyResetAsync(plan))).isCompleted();
+    assertThat(
+            split.runDuringCall(
+                callMs, () -> split.admin.getConsumerGroups().applyResetAsync(plan)))
+        .isCompleted();
 
     assertThat(split.handledBodies).containsExactly("1", "2", "1", "2");
   }
-
 
   /** A redelivery restarts the queue from its committed progress, which lacks the running call. */
   @ParameterizedTest
   @ValueSource(longs = {3000, 45_000})
   void redeliveredOriginalWaitsForTheRunningCall(long callMs) {
     split.createSubscription();
-    String deadLetterId = split.addDeadLetter(scenario.awaitResult(split.topic.startSend("1")).getMessageId());
+    String deadLetterId =
+        split.addDeadLetter(scenario.awaitResult(split.topic.startSend("1")).getMessageId());
     split.raiseQueueCount(2);
     split.sendBodies("2");
 
-    assertThat(split.runDuringCall(callMs,
+    assertThat(
+            split.runDuringCall(
+                callMs,
                 () ->
                     split
                         .admin
@@ -66,7 +65,6 @@ class SplitResetScenarioTest {
 
     assertThat(split.handledBodies).containsExactly("2", "1", "2");
   }
-
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -99,7 +97,10 @@ class SplitResetScenarioTest {
     split.sendBodies("2", "3");
     split.raiseQueueCount(2);
     split.sendBodies("4");
-    ResetPlan plan = split.planReset(new ResetTarget.Offset(1)).selectQueues(Set.of(split.findQueueIndex("order")));
+    ResetPlan plan =
+        split
+            .planReset(new ResetTarget.Offset(1))
+            .selectQueues(Set.of(split.findQueueIndex("order")));
 
     assertThat(
             split.runDuringCall(
@@ -151,7 +152,10 @@ class SplitResetScenarioTest {
     assertThat(split.collectBodies()).containsExactly("1");
 
     split.failingBodies.add("1");
-    split.applyReset(split.planReset(ResetTarget.toEarliest()).selectQueues(Set.of(split.findQueueIndex("order"))));
+    split.applyReset(
+        split
+            .planReset(ResetTarget.toEarliest())
+            .selectQueues(Set.of(split.findQueueIndex("order"))));
     split.sendBodies("2");
 
     assertThat(split.collectBodies()).isEmpty();
@@ -199,13 +203,12 @@ class SplitResetScenarioTest {
 
     assertThat(split.collectBodies()).isEmpty();
     assertKeyIsCompleteAfterCommit(transaction);
-    
+
+    if (isMove) {
+      split.shutDownSource();
+    }
     scenario.checkPromises();
   }
-
-
-
-
 
   /** More messages wait, between those of another key, than a queue has acknowledged ranges. */
   @ParameterizedTest
@@ -240,7 +243,6 @@ class SplitResetScenarioTest {
     assertThat(split.collectBodies()).isEmpty();
     assertKeyIsCompleteAfterCommit(transaction);
   }
-
 
   @ParameterizedTest
   @ValueSource(ints = {10, 17_000})

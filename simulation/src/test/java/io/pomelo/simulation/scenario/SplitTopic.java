@@ -1,9 +1,5 @@
 package io.pomelo.simulation.scenario;
 
-import java.util.Comparator;
-import io.pomelo.protocol.KeyHash;
-import java.util.stream.IntStream;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,19 +13,24 @@ import io.pomelo.client.ResetTarget;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.metadata.GroupStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
-/** A topic that starts with one queue, its consumer group, and an operator who splits or moves them. */
+/**
+ * A topic that starts with one queue, its consumer group, and an operator who splits or moves them.
+ */
 final class SplitTopic {
   /** The name of the topic and of its consumer group. */
   static final String NAME = "split";
@@ -54,7 +55,6 @@ final class SplitTopic {
     sourceGroupId = topic.metadata.queueRanges().getFirst().groupId();
     admin = topic.sender.client.newAdminClient();
     transactionProducer = topic.sender.newTransactionProducer(_ -> TransactionState.UNKNOWN);
-    
   }
 
   void raiseQueueCount(int queueCount) {
@@ -72,8 +72,19 @@ final class SplitTopic {
     }
   }
 
+  /**
+   * Ends a move. The checks of the cluster's health would wait for the nodes of the removed group.
+   */
+  void shutDownSource() {
+    scenario.runUntil(
+        "the source is removed",
+        () -> scenario.cluster.listRemovedGroupIds().contains(sourceGroupId));
+    scenario.cluster.shutDownGroup(sourceGroupId);
+  }
+
   void startMove() {
-    scenario.awaitResult(admin.getGrowth().setGroupStatusAsync(sourceGroupId, GroupStatus.DRAINING));
+    scenario.awaitResult(
+        admin.getGrowth().setGroupStatusAsync(sourceGroupId, GroupStatus.DRAINING));
   }
 
   void awaitQueueInOtherGroup() {
@@ -81,23 +92,33 @@ final class SplitTopic {
         scenario.awaitResult(admin.describeTopicAsync(NAME)).queueRanges().stream()
             .allMatch(range -> range.groupId() == sourceGroupId);
         pollCount++) {
-      assertThat(pollCount).as("polls until a queue has moved").isLessThan(300); scenario.runForMs(100);
+      assertThat(pollCount).as("polls until a queue has moved").isLessThan(300);
+      scenario.runForMs(100);
     }
   }
 
   /** Returns another key that shares the queue of {@code key} while there are few. */
   static String findKeyNear(String key) {
-    return IntStream.range(0, 1000).mapToObj(number -> key + number)
-        .min(Comparator.comparingLong(other -> Math.abs(hashForRouting(other) - hashForRouting(key)))).orElseThrow();
+    return IntStream.range(0, 1000)
+        .mapToObj(number -> key + number)
+        .min(
+            Comparator.comparingLong(
+                other -> Math.abs(hashForRouting(other) - hashForRouting(key))))
+        .orElseThrow();
   }
 
-  private static long hashForRouting(String key) { return KeyHash.getRoutingHash(KeyHash.hashKey(key.getBytes(UTF_8))); }
+  private static long hashForRouting(String key) {
+    return KeyHash.getRoutingHash(KeyHash.hashKey(key.getBytes(UTF_8)));
+  }
 
   /** Returns the index of the queue that has {@code key}. */
   int findQueueIndex(String key) {
     long routingHash = hashForRouting(key);
     return scenario.awaitResult(admin.describeTopicAsync(NAME)).listQueues().stream()
-        .filter(queue -> queue.hashRange().contains(routingHash)).findFirst().orElseThrow().index();
+        .filter(queue -> queue.hashRange().contains(routingHash))
+        .findFirst()
+        .orElseThrow()
+        .index();
   }
 
   void sendBodies(String... bodies) {

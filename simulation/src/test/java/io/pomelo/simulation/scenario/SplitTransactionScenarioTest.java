@@ -9,7 +9,6 @@ import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueMetadata;
@@ -277,7 +276,6 @@ class SplitTransactionScenarioTest {
     TopicMetadata layout = target.scenario.awaitResult(target.admin.describeTopicAsync(NAME));
     HashRange hashes =
         layout.listQueues().stream()
-            
             .map(QueueMetadata::hashRange)
             .filter(range -> containsKey(range, "order"))
             .findFirst()

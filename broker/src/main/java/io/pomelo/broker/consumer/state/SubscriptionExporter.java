@@ -37,8 +37,8 @@ public final class SubscriptionExporter {
   }
 
   /**
-   * Returns whether some state has to settle here first: a start that may move back, a split whose
-   * owner has not stopped, or a closing member, which joins no other group.
+   * Returns whether some state has to settle here first: a start that may move back, or a split
+   * whose parent's owner has not stopped.
    */
   public boolean hasUnsettledState() {
     return queuesBySubscription.entrySet().stream()
@@ -81,10 +81,6 @@ public final class SubscriptionExporter {
     List<KeyLease> leases = listLeases(subscription, queues);
     return state.getRegistry().getProvisionalIds().contains(subscription.getId())
         || leases.stream().anyMatch(lease -> !lease.isConfirmed())
-        || Stream.concat(
-                leases.stream().map(lease -> subscription.getGroup().findMember(lease.holderId())),
-                streamSlots(queues).map(subscription.getOwnership()::findOwner))
-            .anyMatch(member -> member != null && member.isLeaving())
         || subscription.getSelfAssignment().getFencesByQueueId().entrySet().stream()
             .filter(
                 fence ->

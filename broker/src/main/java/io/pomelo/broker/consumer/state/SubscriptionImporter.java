@@ -41,8 +41,7 @@ public final class SubscriptionImporter {
   public void checkImport() {
     if (isUnsettled) {
       throw new PomeloException(
-          ErrorCode.SUBSCRIPTION_CONFLICT,
-          "a consumer joined, or began to close, just before the shard froze");
+          ErrorCode.SUBSCRIPTION_CONFLICT, "a consumer joined just before the shard froze");
     }
     state
         .getQueueTable()

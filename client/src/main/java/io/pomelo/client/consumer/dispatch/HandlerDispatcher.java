@@ -218,18 +218,15 @@ public final class HandlerDispatcher implements TaskOwner {
   }
 
   /**
-   * Returns whether a closing source, whose queues are stopped, need not wait for its calls. A
-   * group that only loses its queues leaves their keys to the new owner's leases.
+   * Returns whether a closing source, whose queues are stopped, need not wait for any call. A
+   * closing consumer waits in all groups, since a move can bring the lease of a call to any of
+   * them.
    */
   public boolean isDrained() {
-    return !mayAwaitCalls() || !queues.hasRunningCalls();
-  }
-
-  /** Returns whether the consumer is closing, and has time left for its running calls. */
-  public boolean mayAwaitCalls() {
-    return !context.handlerPool().mayStartCalls()
-        && !closeDeadline.hasPassed()
-        && !context.handlerPool().isAbandoned();
+    return stoppingAssignments.isEmpty()
+        || context.handlerPool().mayStartCalls()
+        || closeDeadline.hasPassed()
+        || context.handlerPool().isAbandoned();
   }
 
   /** Returns whether {@code task} belongs to this broker group, which awaits its outcome. */

@@ -145,6 +145,9 @@ public final class GroupMember implements MessageSource, NodeListener {
 
   @Override
   public void beginClose() {
+    if (state != State.RUNNING) {
+      return;
+    }
     state = State.CLOSING;
     dispatcher.beginClose();
     if (membership != null) {
@@ -187,9 +190,7 @@ public final class GroupMember implements MessageSource, NodeListener {
   }
 
   private void sendRequestIfDue() {
-    if (requestInFlight
-        || !(nextRequest.hasPassed()
-            || (awaitsLayout && state == State.RUNNING && sourceSet.isCurrent()))) {
+    if (requestInFlight || !(nextRequest.hasPassed() || (awaitsLayout && sourceSet.isCurrent()))) {
       return;
     }
     awaitsLayout = false;
@@ -332,7 +333,7 @@ public final class GroupMember implements MessageSource, NodeListener {
   private void continueClosing() {
     if (membership == null) {
       // A join in flight may create a membership, which must be left.
-      if (!requestInFlight && dispatcher.isDrained()) {
+      if (!requestInFlight && (dispatcher.isDrained() || topics.listTopics().isEmpty())) {
         finishClosing();
       }
     } else if (membership.isReadyToLeave()) {

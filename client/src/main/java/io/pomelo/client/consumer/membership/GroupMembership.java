@@ -146,7 +146,7 @@ final class GroupMembership {
       // The queue was split, and its entries in transit include the keys of other queues.
       stream.reopenStream();
     }
-    if (isLocal || isLayoutCurrent || isClosing) {
+    if (isLocal || isLayoutCurrent) {
       leases.addLease(lease);
     }
   }
@@ -201,16 +201,7 @@ final class GroupMembership {
 
   /** Returns whether all progress is known, after {@link #beginClose}. */
   boolean isReadyToLeave() {
-    return dispatcher.isDrained()
-        && (!dispatcher.mayAwaitCalls() || !mayHoldLeases())
-        && !committer.isCommitting();
-  }
-
-  /** During a move, this group may yet receive the leases of any running call. */
-  private boolean mayHoldLeases() {
-    return context.cluster().getMetadataCache().getMetadata().getShards().moves().isEmpty()
-        ? !leases.listRunningFifos().isEmpty()
-        : !context.stoppingAssignments().isEmpty();
+    return (dispatcher.isDrained() || topics.listTopics().isEmpty()) && !committer.isCommitting();
   }
 
   /** Commits the final progress, leaves the group, and then runs {@code completion}. */

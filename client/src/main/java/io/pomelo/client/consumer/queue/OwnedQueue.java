@@ -131,9 +131,8 @@ public final class OwnedQueue {
 
   private boolean wasHandledInOrigin(long offset) {
     return origin != null
-        && (offset < origin.nextOffset
-            ? !origin.isPending(offset)
-            : origin.wasHandledInOrigin(offset));
+        && ((offset < origin.nextOffset && !origin.isPending(offset))
+            || origin.wasHandledInOrigin(offset));
   }
 
   public String getTopicName() {

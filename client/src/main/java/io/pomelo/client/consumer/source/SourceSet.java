@@ -64,6 +64,7 @@ public final class SourceSet implements ConsumerKeys {
   private List<Long> followedMoveIds = List.of();
   private long requiredVersion;
   private boolean refreshing;
+  private boolean isClosing;
 
   public SourceSet(
       ConsumerContext context, List<SubscribedTopic> topics, SourceFactory sourceFactory) {
@@ -181,11 +182,17 @@ public final class SourceSet implements ConsumerKeys {
   }
 
   public void beginClose() {
-    sourcesByGroupId.keySet().forEach(this::leaveGroup);
+    isClosing = true;
+    listSources().forEach(MessageSource::beginClose);
   }
 
-  /** Applies new layouts. A closing consumer must not call this. */
+  /**
+   * Applies new layouts. A closing consumer does so only to keep the leases of its running calls.
+   */
   public void followLayouts() {
+    if (isClosing && context.stoppingAssignments().isEmpty()) {
+      return;
+    }
     leavingGroupIds.removeIf(this::removeClosedSource);
     ClusterMetadata metadata = metadataCache.getMetadata();
     if (!isFollowed(metadata) && updateTopics(metadata)) {
@@ -320,8 +327,7 @@ public final class SourceSet implements ConsumerKeys {
     }
 
     for (int groupId : topic.listGroupIds()) {
-      sourcesByGroupId.computeIfAbsent(
-          groupId, key -> sourceFactory.createSource(context, this, groupId));
+      sourcesByGroupId.computeIfAbsent(groupId, this::createSource);
     }
     List<OwnedQueue> previousQueues =
         context.options().isReader()
@@ -333,6 +339,14 @@ public final class SourceSet implements ConsumerKeys {
             : List.of();
     listSources().forEach(source -> source.updateTopic(topic));
     listSources().forEach(source -> source.continueQueues(topic, previousQueues));
+  }
+
+  private MessageSource createSource(int groupId) {
+    MessageSource source = sourceFactory.createSource(context, this, groupId);
+    if (isClosing) {
+      source.beginClose();
+    }
+    return source;
   }
 
   private void dividePrefetchBudget() {
