@@ -106,7 +106,7 @@ class ControllerTest {
     reportFormatVersion(2, FormatVersion.V3);
 
     assertThatThrownBy(this::createGuaranteedTopic)
-        .hasMessageContaining("min-retention needs format version 4, which group 2");
+        .hasMessageContaining("min-retention needs format version 4, which groups [2]");
     assertThat(controller.getMetadata().findTopic("audit")).isNull();
   }
 
