@@ -1,5 +1,7 @@
 package io.pomelo.controller;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.controller.metadata.CatalogStep;
@@ -43,7 +45,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** One controller, for which a test plays the operator and the leaders of all groups. */
 final class ControllerFixture {
   private static final UUID CLUSTER_ID = new UUID(1, 2);
@@ -65,7 +67,12 @@ final class ControllerFixture {
   ControllerFixture(int groupCount) {
     initialMetadata =
         ClusterMetadata.createInitial(
-            CLUSTER_ID, IntStream.range(0, groupCount).boxed().flatMap(groupId -> listNodes(groupId).stream()).toList(), List.of(0, 1, 2));
+            CLUSTER_ID,
+            IntStream.range(0, groupCount)
+                .boxed()
+                .flatMap(groupId -> listNodes(groupId).stream())
+                .toList(),
+            List.of(0, 1, 2));
     controller = new Controller(log, Checkpoint.EMPTY, initialMetadata, clock);
     log.setLeader(controller, true);
   }
@@ -95,14 +102,20 @@ final class ControllerFixture {
 
   /** Applies a step as if a leader of release 0.3.0 had proposed it. */
   void applyOldStep(CatalogStep.Action action, Integer... ids) {
-    controller.apply(CatalogStep.COMMAND_TYPE, encodeValue(new CatalogStep(getMetadata().getVersion(), action, List.of(ids))), 0, 0);
+    controller.apply(
+        CatalogStep.COMMAND_TYPE,
+        encodeValue(new CatalogStep(getMetadata().getVersion(), action, List.of(ids))),
+        0,
+        0);
   }
 
   /** Lets every group report once, and the controller take its next step. */
   void runRound() {
     ClusterMetadata metadata = getMetadata();
     for (GroupMetadata group : metadata.getGroups()) {
-      dispatchRequest(FrameType.SYNCHRONIZE_GROUP, createSynchronization(group.groupId(), metadata.getVersion()));
+      dispatchRequest(
+          FrameType.SYNCHRONIZE_GROUP,
+          createSynchronization(group.groupId(), metadata.getVersion()));
     }
     pollController();
   }
@@ -119,33 +132,49 @@ final class ControllerFixture {
   }
 
   GrowthStatus describeGrowth() {
-    return dispatchRequest(FrameType.DESCRIBE_GROWTH, Encodable.EMPTY).get().orElseThrow().decodeBody(GrowthStatus::decode);
+    return dispatchRequest(FrameType.DESCRIBE_GROWTH, Encodable.EMPTY)
+        .get()
+        .orElseThrow()
+        .decodeBody(GrowthStatus::decode);
   }
 
   MetadataUpdate synchronizeGroup(int groupId, long appliedVersion) {
-    Supplier<Optional<RecordingConnection.Frame>> response = dispatchRequest(FrameType.SYNCHRONIZE_GROUP, createSynchronization(groupId, appliedVersion));
+    Supplier<Optional<RecordingConnection.Frame>> response =
+        dispatchRequest(
+            FrameType.SYNCHRONIZE_GROUP, createSynchronization(groupId, appliedVersion));
     pollController();
     return response.get().orElseThrow().decodeBody(MetadataUpdate::decode);
   }
 
   void createTopic(String name, int queueCount) {
-    changeMetadata(FrameType.CREATE_TOPIC, new CreateTopicRequest(newOperationId(), name, queueCount, TopicConfig.DEFAULT));
+    changeMetadata(
+        FrameType.CREATE_TOPIC,
+        new CreateTopicRequest(newOperationId(), name, queueCount, TopicConfig.DEFAULT));
   }
 
   void raiseQueueCount(String name, int queueCount) {
-    changeMetadata(FrameType.RAISE_QUEUE_COUNT, new RaiseQueueCountRequest(newOperationId(), name, queueCount));
+    changeMetadata(
+        FrameType.RAISE_QUEUE_COUNT,
+        new RaiseQueueCountRequest(newOperationId(), name, queueCount));
   }
 
   void addGroup(int groupId) {
-    changeMetadata(FrameType.ADD_GROUP, new AddGroupRequest(newOperationId(), listNodes(groupId), List.of(newOperationId(), newOperationId(), newOperationId())));
+    changeMetadata(
+        FrameType.ADD_GROUP,
+        new AddGroupRequest(
+            newOperationId(),
+            listNodes(groupId),
+            List.of(newOperationId(), newOperationId(), newOperationId())));
   }
 
   long setGroupStatus(int groupId, GroupStatus status) {
-    return changeMetadata(FrameType.SET_GROUP_STATUS, new SetGroupStatusRequest(newOperationId(), groupId, status));
+    return changeMetadata(
+        FrameType.SET_GROUP_STATUS, new SetGroupStatusRequest(newOperationId(), groupId, status));
   }
 
   void abandonGroup(int groupId) {
-    changeMetadata(FrameType.ABANDON_GROUPS, new AbandonGroupsRequest(newOperationId(), List.of(groupId)));
+    changeMetadata(
+        FrameType.ABANDON_GROUPS, new AbandonGroupsRequest(newOperationId(), List.of(groupId)));
   }
 
   long rebalanceGroups() {
@@ -175,7 +204,8 @@ final class ControllerFixture {
     return buffer;
   }
 
-  private Supplier<Optional<RecordingConnection.Frame>> dispatchRequest(FrameType type, Encodable body) {
+  private Supplier<Optional<RecordingConnection.Frame>> dispatchRequest(
+      FrameType type, Encodable body) {
     RecordingConnection connection = new RecordingConnection();
     Request request = connection.newRequest(type);
     controller.dispatchRequest(request, encodeValue(body));
@@ -198,16 +228,32 @@ final class ControllerFixture {
     List<MoveReport> moves =
         getMetadata().getShards().moves().stream()
             .filter(move -> move.sourceGroupId() == groupId && move.moveId() <= appliedVersion)
-            .map(move -> new MoveReport(move.moveId(), move.state() == ShardMove.State.CANCELLING && sourceStage != MoveReport.Stage.HANDED_OVER ? MoveReport.Stage.CANCELLED : sourceStage))
+            .map(
+                move ->
+                    new MoveReport(
+                        move.moveId(),
+                        move.state() == ShardMove.State.CANCELLING
+                                && sourceStage != MoveReport.Stage.HANDED_OVER
+                            ? MoveReport.Stage.CANCELLED
+                            : sourceStage))
             .toList();
     return new SynchronizeGroupRequest(
         new WatchMetadataRequest(CLUSTER_ID, appliedVersion, 0),
-        new GroupReport(groupId, appliedVersion, List.of(), List.of(), MemoryUse.UNKNOWN_BUDGET, groupFormatVersion, moves, givenUpQueueCount));
+        new GroupReport(
+            groupId,
+            appliedVersion,
+            List.of(),
+            List.of(),
+            MemoryUse.UNKNOWN_BUDGET,
+            groupFormatVersion,
+            moves,
+            givenUpQueueCount));
   }
 
   private static List<NodeMetadata> listNodes(int groupId) {
     return IntStream.range(3 * groupId, 3 * groupId + 3)
-        .mapToObj(id -> new NodeMetadata(id, groupId, "node-" + id + ":7400", "node-" + id + ":7401"))
+        .mapToObj(
+            id -> new NodeMetadata(id, groupId, "node-" + id + ":7400", "node-" + id + ":7401"))
         .toList();
   }
 }

@@ -1,6 +1,8 @@
 package io.pomelo.controller;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.netty.buffer.ByteBuf;
 import io.pomelo.controller.metadata.CatalogStep;
 import io.pomelo.controller.placement.HashShare;
@@ -9,6 +11,7 @@ import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.GroupLoad;
+import io.pomelo.protocol.growth.GroupLoad.KeyLoad;
 import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.growth.RebalancePlan;
 import io.pomelo.protocol.metadata.ClusterMetadata;
@@ -31,14 +34,11 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;import org.assertj.core.groups.Tuple;
-
-import io.pomelo.protocol.growth.GroupLoad.KeyLoad;
 
 /** Splits, rebalances and removals, with groups that do at once what the controller asks. */
 class ReassignmentTest {
@@ -54,14 +54,17 @@ class ReassignmentTest {
     fixture.raiseQueueCount("orders", newCount);
 
     List<QueueMetadata> queues = getTopic("orders").listQueues();
-    assertThat(queues).extracting(QueueMetadata::index).isEqualTo(IntStream.range(0, newCount).boxed().toList());
+    assertThat(queues)
+        .extracting(QueueMetadata::index)
+        .isEqualTo(IntStream.range(0, newCount).boxed().toList());
     assertThat(getTopic("orders").sealedRanges()).isEmpty();
     for (QueueMetadata queue : queues) {
       QueueMetadata parent = findOwner(before, queue.hashRange().start());
       assertThat(findOwner(before, queue.hashRange().end() - 1)).isEqualTo(parent);
       assertThat(queue.groupId()).isEqualTo(parent.groupId());
       boolean isFirstChild = queue.hashRange().start() == parent.hashRange().start();
-      assertThat(List.of(queue.queueId() == parent.queueId(), queue.index() == parent.index())).containsOnly(isFirstChild);
+      assertThat(List.of(queue.queueId() == parent.queueId(), queue.index() == parent.index()))
+          .containsOnly(isFirstChild);
     }
   }
 
@@ -84,7 +87,8 @@ class ReassignmentTest {
     fixture.rebalanceGroups();
     fixture.runRound();
 
-    assertThatThrownBy(() -> fixture.raiseQueueCount("orders", 9)).hasMessageContaining("needs format version 4, which groups [0, 1]");
+    assertThatThrownBy(() -> fixture.raiseQueueCount("orders", 9))
+        .hasMessageContaining("needs format version 4, which groups [0, 1]");
     assertThat(listWaitCauses()).containsExactly(GrowthWait.Cause.FORMAT_VERSION);
     fixture.groupFormatVersion = FormatVersion.V4;
     fixture.finishMoves();
@@ -102,11 +106,13 @@ class ReassignmentTest {
 
     assertThat(fixture.synchronizeGroup(0, version).version()).isEqualTo(version + 1);
     assertThat(fixture.synchronizeGroup(1, version).version()).isEqualTo(version);
-    assertThatThrownBy(() -> fixture.createTopic("stock", 2)).hasMessageContaining("waits for group 0 to seal");
+    assertThatThrownBy(() -> fixture.createTopic("stock", 2))
+        .hasMessageContaining("waits for group 0 to seal");
     fixture.synchronizeGroup(0, version + 1);
     fixture.runUntil(() -> fixture.getMetadata().getShards().isEnabled());
 
-    assertThatThrownBy(() -> fixture.raiseQueueCount("orders", 9)).hasMessageContaining("sealed queues");
+    assertThatThrownBy(() -> fixture.raiseQueueCount("orders", 9))
+        .hasMessageContaining("sealed queues");
     fixture.rebalanceGroups();
     assertThat(listWaitCauses()).containsExactly(GrowthWait.Cause.SEALED_QUEUES);
   }
@@ -133,9 +139,14 @@ class ReassignmentTest {
 
     fixture.finishMoves();
 
-    assertThat(getTopic("orders").queueRanges()).isEqualTo(pending.applyMove(move.moveId()).getTopic("orders").queueRanges());
-    assertThat(getTopic("orders").listQueues()).extracting(QueueMetadata::index, QueueMetadata::hashRange)
-        .containsExactlyElementsOf(IntStream.range(0, 8).mapToObj(index -> Tuple.tuple(index, HashRange.ALL.getPart(index, 8))).toList());
+    assertThat(getTopic("orders").queueRanges())
+        .isEqualTo(pending.applyMove(move.moveId()).getTopic("orders").queueRanges());
+    assertThat(getTopic("orders").listQueues())
+        .extracting(QueueMetadata::index, QueueMetadata::hashRange)
+        .containsExactlyElementsOf(
+            IntStream.range(0, 8)
+                .mapToObj(index -> Tuple.tuple(index, HashRange.ALL.getPart(index, 8)))
+                .toList());
     assertThat(fixture.getMetadata().getShards().getShard(move.shardId()).epoch()).isEqualTo(2);
     assertThat(fixture.getMetadata().getShards().listLaterOwners(0)).containsExactly(1);
   }
@@ -145,9 +156,12 @@ class ReassignmentTest {
     long moveId = beginMove().moveId();
 
     fixture.createTopic("stock", 4);
-    fixture.changeMetadata(FrameType.DELETE_TOPIC, new DeleteTopicRequest(fixture.newOperationId(), "orders", null));
+    fixture.changeMetadata(
+        FrameType.DELETE_TOPIC, new DeleteTopicRequest(fixture.newOperationId(), "orders", null));
 
-    assertThat(fixture.getMetadata().getShards().moves()).singleElement().satisfies(move -> assertThat(move.listTopicNames()).containsExactly("stock"));
+    assertThat(fixture.getMetadata().getShards().moves())
+        .singleElement()
+        .satisfies(move -> assertThat(move.listTopicNames()).containsExactly("stock"));
     assertThat(fixture.getMetadata().applyMove(moveId).getTopic("stock").listQueues(1)).hasSize(2);
   }
 
@@ -172,7 +186,8 @@ class ReassignmentTest {
     fixture.sourceStage = isDecided ? MoveReport.Stage.HANDED_OVER : MoveReport.Stage.COPYING;
     fixture.runUntil(() -> fixture.getMetadata().getGroups().size() == 1);
 
-    assertThat(fixture.getMetadata().getShards().getShard(shardId).epoch()).isEqualTo(isDecided ? 3 : 1);
+    assertThat(fixture.getMetadata().getShards().getShard(shardId).epoch())
+        .isEqualTo(isDecided ? 3 : 1);
   }
 
   @Test
@@ -186,7 +201,9 @@ class ReassignmentTest {
     fixture.setGroupStatus(1, GroupStatus.ACTIVE);
     fixture.finishMoves();
 
-    assertThat(fixture.getMetadata().getShards().shards()).extracting(Shard::epoch).containsExactly(1, 1);
+    assertThat(fixture.getMetadata().getShards().shards())
+        .extracting(Shard::epoch)
+        .containsExactly(1, 1);
   }
 
   @Test
@@ -234,7 +251,9 @@ class ReassignmentTest {
     fixture.finishMoves();
 
     assertColocated();
-    assertThat(getTopic("small").listQueues()).extracting(QueueMetadata::groupId).containsExactlyInAnyOrder(0, 0, 1, 1, 2, 2);
+    assertThat(getTopic("small").listQueues())
+        .extracting(QueueMetadata::groupId)
+        .containsExactlyInAnyOrder(0, 0, 1, 1, 2, 2);
   }
 
   @Test
@@ -255,12 +274,20 @@ class ReassignmentTest {
 
       double movedShare =
           getTopic("orders").listQueues().stream()
-              .filter(queue -> findOwner(before, queue.hashRange().start()).groupId() != queue.groupId())
-              .mapToDouble(queue -> (double) queue.hashRange().getWidth() / HashRange.ALL.getWidth()).sum();
-      assertThat(movedShare * groupCount).as("the keys that move to %d groups, in shares", groupCount).isBetween(0.89, 1.25);
+              .filter(
+                  queue ->
+                      findOwner(before, queue.hashRange().start()).groupId() != queue.groupId())
+              .mapToDouble(
+                  queue -> (double) queue.hashRange().getWidth() / HashRange.ALL.getWidth())
+              .sum();
+      assertThat(movedShare * groupCount)
+          .as("the keys that move to %d groups, in shares", groupCount)
+          .isBetween(0.89, 1.25);
     }
     assertThat(fixture.getMetadata().getShards().shards()).hasSizeLessThan(25 * 6);
-    assertThat(getTopic("orders").listQueues()).extracting(QueueMetadata::index).doesNotHaveDuplicates();
+    assertThat(getTopic("orders").listQueues())
+        .extracting(QueueMetadata::index)
+        .doesNotHaveDuplicates();
   }
 
   @Test
@@ -278,25 +305,47 @@ class ReassignmentTest {
       fixture = ControllerFixture.createWithShards(4);
       fixture.createTopic("orders", 32);
       long[] keyHashes = new Random(seed).longs(keyCount).toArray();
-      long[] counts = IntStream.rangeClosed(1, keyCount).mapToLong(rank -> Math.round(1e9 / Math.pow(rank, exponent))).toArray();
+      long[] counts =
+          IntStream.rangeClosed(1, keyCount)
+              .mapToLong(rank -> Math.round(1e9 / Math.pow(rank, exponent)))
+              .toArray();
       // A sample misses most keys of the tail.
       Map<Integer, Long> sampledCounts = sampleKeys(counts, new Random(seed));
       fixture.loadSource =
-          groupId -> new GroupLoad(1000, 8192, 0, 1,
-              sampledCounts.entrySet().stream()
-                  .filter(entry -> getTopic("orders").routeKey(keyHashes[entry.getKey()]).groupId() == groupId)
-                  .map(entry -> new KeyLoad(0, 0, KeyHash.getRoutingHash(keyHashes[entry.getKey()]), entry.getValue(), 100 * entry.getValue(), ""))
-                  .toList());
+          groupId ->
+              new GroupLoad(
+                  1000,
+                  8192,
+                  0,
+                  1,
+                  sampledCounts.entrySet().stream()
+                      .filter(
+                          entry ->
+                              getTopic("orders").routeKey(keyHashes[entry.getKey()]).groupId()
+                                  == groupId)
+                      .map(
+                          entry ->
+                              new KeyLoad(
+                                  0,
+                                  0,
+                                  KeyHash.getRoutingHash(keyHashes[entry.getKey()]),
+                                  entry.getValue(),
+                                  100 * entry.getValue(),
+                                  ""))
+                      .toList());
 
       fixture.rebalanceGroups();
       fixture.finishMoves();
 
       double[] loads = new double[4];
       TopicMetadata topic = getTopic("orders");
-      IntStream.range(0, keyCount).forEach(key -> loads[topic.routeKey(keyHashes[key]).groupId()] += counts[key]);
+      IntStream.range(0, keyCount)
+          .forEach(key -> loads[topic.routeKey(keyHashes[key]).groupId()] += counts[key]);
       double mean = Arrays.stream(loads).sum() / 4;
       double hottestKey = counts[0] / mean;
-      assertThat(Arrays.stream(loads).max().orElseThrow() / mean).as("seed %d", seed).isLessThanOrEqualTo(hottestKey > 1.2 ? 1.05 * hottestKey : 1.2);
+      assertThat(Arrays.stream(loads).max().orElseThrow() / mean)
+          .as("seed %d", seed)
+          .isLessThanOrEqualTo(hottestKey > 1.2 ? 1.05 * hottestKey : 1.2);
     }
   }
 
@@ -305,26 +354,39 @@ class ReassignmentTest {
     fixture = ControllerFixture.createWithShards(2);
     List.of("first", "idle", "second").forEach(name -> fixture.createTopic(name, 1));
     fixture.loadSource =
-        groupId -> new GroupLoad(1000, 8192, 0, 1,
-            Stream.of(getTopic("first"), getTopic("second"))
-                .filter(topic -> topic.listGroupIds().contains(groupId))
-                .map(topic -> new KeyLoad(topic.topicId(), 0, 0, 1000, 1000, ""))
-                .toList());
-    assertThat(planRebalance().moves()).singleElement().extracting(RebalancePlan.PlannedMove::topic).isIn("first", "second");
+        groupId ->
+            new GroupLoad(
+                1000,
+                8192,
+                0,
+                1,
+                Stream.of(getTopic("first"), getTopic("second"))
+                    .filter(topic -> topic.listGroupIds().contains(groupId))
+                    .map(topic -> new KeyLoad(topic.topicId(), 0, 0, 1000, 1000, ""))
+                    .toList());
+    assertThat(planRebalance().moves())
+        .singleElement()
+        .extracting(RebalancePlan.PlannedMove::topic)
+        .isIn("first", "second");
 
     fixture.rebalanceGroups();
     fixture.finishMoves();
 
-    assertThat(Stream.of("first", "second").flatMap(name -> getTopic(name).listQueues().stream())).extracting(QueueMetadata::groupId).containsExactlyInAnyOrder(0, 1);
+    assertThat(Stream.of("first", "second").flatMap(name -> getTopic(name).listQueues().stream()))
+        .extracting(QueueMetadata::groupId)
+        .containsExactlyInAnyOrder(0, 1);
   }
 
   @Test
   void fullDiskGivesKeysAway() {
     fixture = ControllerFixture.createWithShards(2);
     fixture.createTopic("orders", 16);
-    fixture.loadSource = groupId -> new GroupLoad(1000, 0, groupId == 0 ? 900 : 100, 1000, List.of());
+    fixture.loadSource =
+        groupId -> new GroupLoad(1000, 0, groupId == 0 ? 900 : 100, 1000, List.of());
 
-    assertThat(planRebalance().moves()).extracting(RebalancePlan.PlannedMove::sourceGroupId).containsExactly(0);
+    assertThat(planRebalance().moves())
+        .extracting(RebalancePlan.PlannedMove::sourceGroupId)
+        .containsExactly(0);
   }
 
   @Test
@@ -337,16 +399,20 @@ class ReassignmentTest {
     ClusterMetadata before = fixture.getMetadata();
     fixture.runRound();
 
-    ByteBuf delta = ControllerFixture.encodeValue(fixture.getMetadata().getUpdateSince(before.getVersion()));
+    ByteBuf delta =
+        ControllerFixture.encodeValue(fixture.getMetadata().getUpdateSince(before.getVersion()));
 
     assertThat(delta.readableBytes()).isLessThan(192 << 10);
-    assertThat(before.applyUpdate(MetadataUpdate.decode(delta)).listTopics()).isEqualTo(fixture.getMetadata().listTopics()).isNotEqualTo(before.listTopics());
+    assertThat(before.applyUpdate(MetadataUpdate.decode(delta)).listTopics())
+        .isEqualTo(fixture.getMetadata().listTopics())
+        .isNotEqualTo(before.listTopics());
   }
 
   private static Map<Integer, Long> sampleKeys(long[] counts, Random random) {
     long[] sums = counts.clone();
     Arrays.parallelPrefix(sums, Long::sum);
-    return random.longs(8192, 0, sums[sums.length - 1])
+    return random
+        .longs(8192, 0, sums[sums.length - 1])
         .mapToObj(value -> Math.abs(Arrays.binarySearch(sums, value) + 1))
         .collect(Collectors.groupingBy(key -> key, Collectors.counting()));
   }
@@ -362,7 +428,11 @@ class ReassignmentTest {
   }
 
   private void assertColocated() {
-    assertThat(fixture.getMetadata().listTopics().stream().map(topic -> HashShare.coverRanges(topic.queueRanges())).distinct()).hasSize(1);
+    assertThat(
+            fixture.getMetadata().listTopics().stream()
+                .map(topic -> HashShare.coverRanges(topic.queueRanges()))
+                .distinct())
+        .hasSize(1);
   }
 
   private RebalancePlan planRebalance() {

@@ -1,5 +1,8 @@
 package io.pomelo.controller;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.metadata.ClusterMetadata;
@@ -9,8 +12,7 @@ import io.pomelo.protocol.move.MoveReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** A controller after a restore or a promotion. */
 class RecoveryTest {
   private ControllerFixture fixture = new ControllerFixture(1);
@@ -18,7 +20,10 @@ class RecoveryTest {
   @ParameterizedTest
   @ValueSource(ints = {FormatVersion.V3, FormatVersion.V4})
   void promotedControllerCanRemoveAGroupThatNoLongerExists(int formatVersion) {
-    fixture = formatVersion == FormatVersion.V4 ? ControllerFixture.createWithShards(2) : new ControllerFixture(2);
+    fixture =
+        formatVersion == FormatVersion.V4
+            ? ControllerFixture.createWithShards(2)
+            : new ControllerFixture(2);
     fixture.log.setFormatVersion(formatVersion);
     fixture.createTopic("orders", 8);
     promoteController();
@@ -49,7 +54,8 @@ class RecoveryTest {
     fixture.finishMoves();
 
     assertThat(fixture.getMetadata().getTopic("orders").listGroupIds()).doesNotContain(lostGroupId);
-    assertThat(fixture.getMetadata().getShards().shards()).noneMatch(shard -> shard.groupId() == lostGroupId);
+    assertThat(fixture.getMetadata().getShards().shards())
+        .noneMatch(shard -> shard.groupId() == lostGroupId);
   }
 
   @Test
@@ -60,8 +66,13 @@ class RecoveryTest {
 
     fixture.recoverMetadata(fixture.getMetadata().getTopology());
 
-    assertThat(fixture.getMetadata().getShards().moves()).extracting(ShardMove::state).containsOnly(ShardMove.State.CANCELLING);
-    fixture.runUntil(() -> fixture.getMetadata().getShards().moves().stream().anyMatch(move -> move.moveId() > moveId && move.sourceGroupId() == 1));
+    assertThat(fixture.getMetadata().getShards().moves())
+        .extracting(ShardMove::state)
+        .containsOnly(ShardMove.State.CANCELLING);
+    fixture.runUntil(
+        () ->
+            fixture.getMetadata().getShards().moves().stream()
+                .anyMatch(move -> move.moveId() > moveId && move.sourceGroupId() == 1));
   }
 
   @Test
@@ -70,14 +81,20 @@ class RecoveryTest {
     fixture.synchronizeGroup(0, 1);
     fixture.synchronizeGroup(1, 2);
 
-    assertThatThrownBy(() -> fixture.createTopic("orders", 1)).hasMessageContaining("waits for the metadata of groups [1]");
+    assertThatThrownBy(() -> fixture.createTopic("orders", 1))
+        .hasMessageContaining("waits for the metadata of groups [1]");
   }
 
   @Test
   void restoredControllerRefusesAndDoesNotAwaitAGroupThatItsPlanLacks() {
     fixture.log.setRestoreGeneration(2);
     Topology backup = fixture.initialMetadata.getTopology();
-    Topology planned = new Topology(RestoreGeneration.getFirstValue(1), backup.nodes(), backup.groups(), backup.controllerNodeIds());
+    Topology planned =
+        new Topology(
+            RestoreGeneration.getFirstValue(1),
+            backup.nodes(),
+            backup.groups(),
+            backup.controllerNodeIds());
     fixture.recoverMetadata(planned);
 
     assertThatThrownBy(() -> fixture.synchronizeGroup(1, 5)).hasMessageContaining("has no group 1");

@@ -1,5 +1,7 @@
 package io.pomelo.protocol.metadata;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Encodable;
@@ -10,16 +12,24 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ShardMoveTest {
   private final AtomicInteger nextQueueId = new AtomicInteger(100);
   private final LayoutEditor.QueueIdSource ids = (groupId, count) -> nextQueueId.getAndAdd(count);
   private final ClusterMetadata initial =
       new LayoutEditor(
               ClusterMetadata.createInitial(
-                  new UUID(1, 2), List.of(new NodeMetadata(0, 0, "a:1", "a:2"), new NodeMetadata(1, 1, "b:1", "b:2")), List.of(0)))
+                  new UUID(1, 2),
+                  List.of(
+                      new NodeMetadata(0, 0, "a:1", "a:2"), new NodeMetadata(1, 1, "b:1", "b:2")),
+                  List.of(0)))
           .enableShards()
-          .createTopic(0, "orders", TopicConfig.DEFAULT, List.of(new QueueRange(0, 0, 4, HashRange.ALL)), ids)
+          .createTopic(
+              0,
+              "orders",
+              TopicConfig.DEFAULT,
+              List.of(new QueueRange(0, 0, 4, HashRange.ALL)),
+              ids)
           .build();
   private final ClusterMetadata pending = new LayoutEditor(initial).beginMove(0, 1, ids).build();
   private final long moveId = pending.getVersion();
@@ -28,13 +38,17 @@ class ShardMoveTest {
   void appliedMoveSurvivesUpdatesAndCheckpointsButIsNotServedAsPublished() {
     ClusterMetadata altered = pending.alterTopic("orders", TopicConfig.DEFAULT);
 
-    ClusterMetadata copy = ClusterMetadata.decode(encodeValue(pending.applyMove(moveId).applyUpdate(altered.getUpdateSince(moveId))));
+    ClusterMetadata copy =
+        ClusterMetadata.decode(
+            encodeValue(pending.applyMove(moveId).applyUpdate(altered.getUpdateSince(moveId))));
 
     assertThat(copy.getTopic("orders").listGroupIds()).containsExactly(1);
     MetadataUpdate served = MetadataUpdate.decode(encodeValue(copy.getUpdateSince(0)));
     assertThat(served.topics()).isEqualTo(altered.listTopics());
     assertThat(served.handedOverMoveIds()).containsExactly(moveId);
-    assertThat(copy.listTopicsChangedSince(altered)).extracting(TopicMetadata::name).containsExactly("orders");
+    assertThat(copy.listTopicsChangedSince(altered))
+        .extracting(TopicMetadata::name)
+        .containsExactly("orders");
   }
 
   @Test
@@ -51,9 +65,12 @@ class ShardMoveTest {
   void clientsCopyKeepsTheShardOfAMovedRange() {
     ClusterMetadata published = new LayoutEditor(pending).publishHandover(moveId).build();
 
-    ClusterMetadata copy = ClusterMetadata.EMPTY_FOR_CLIENT.applyUpdate(MetadataUpdate.decode(encodeValue(published)));
+    ClusterMetadata copy =
+        ClusterMetadata.EMPTY_FOR_CLIENT.applyUpdate(MetadataUpdate.decode(encodeValue(published)));
 
-    assertThat(copy.getTopic("orders").listQueues()).hasSize(4).allMatch(queue -> queue.shardId() == 0 && queue.groupId() == 1);
+    assertThat(copy.getTopic("orders").listQueues())
+        .hasSize(4)
+        .allMatch(queue -> queue.shardId() == 0 && queue.groupId() == 1);
   }
 
   @Test
@@ -61,7 +78,8 @@ class ShardMoveTest {
     Random random = new Random(1);
     for (int round = 0; round < 300; round++) {
       int queueCount = 1 + random.nextInt(3000);
-      QueueRange range = new QueueRange(0, 7, queueCount, HashRange.ALL.getPart(1, 2 + random.nextInt(40)));
+      QueueRange range =
+          new QueueRange(0, 7, queueCount, HashRange.ALL.getPart(1, 2 + random.nextInt(40)));
       int first = random.nextInt(queueCount);
       int end = first + 1 + random.nextInt(queueCount - first);
 
