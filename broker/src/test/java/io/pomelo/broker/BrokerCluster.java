@@ -73,6 +73,7 @@ public final class BrokerCluster implements AutoCloseable {
     for (int groupId = 0; groupId < groupCount; groupId++) {
       int senderId = groupId;
       BrokerFixture group = new BrokerFixture(options, groupId, metadata, formatVersion);
+      group.log.setNodeId(groupId);
       group.setSender(
           (nodeId, type, body, callback) -> sendRequest(senderId, nodeId, type, body, callback));
       groups.add(group);
@@ -205,6 +206,7 @@ public final class BrokerCluster implements AutoCloseable {
   public void runUntilIdle() {
     boolean hasProgressed;
     do {
+      groups.forEach(BrokerFixture::pollSubscriptionCopies);
       groups.forEach(BrokerFixture::runUntilIdle);
       List<Runnable> requests = List.copyOf(unsentRequests);
       unsentRequests.clear();

@@ -128,6 +128,11 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
     broker.getPeers().setSender(sender);
   }
 
+  /** Expiry in a topic of several groups waits for these. */
+  void pollSubscriptionCopies() {
+    broker.getConsumers().getSynchronizer().poll(sender);
+  }
+
   public void setLeader(boolean leader) {
     log.setLeader(broker, leader);
   }

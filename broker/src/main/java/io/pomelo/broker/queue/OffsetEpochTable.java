@@ -73,7 +73,10 @@ final class OffsetEpochTable {
         epochs.add(
             new OffsetEpoch(
                 restore.base(),
-                openedPosition < restore.position() ? restore.endOffsetsByRow()[row] : 0));
+                // A queue that was hidden at the restore has no end offset there.
+                openedPosition < restore.position() && row < restore.endOffsetsByRow().length
+                    ? restore.endOffsetsByRow()[row]
+                    : 0));
       }
     }
     return epochs;

@@ -23,6 +23,7 @@ public final class LocalReplicatedLog implements ReplicatedLog {
   private long appliedPosition = FIRST_POSITION;
   private int formatVersion = FormatVersion.CURRENT;
   private long restoreGeneration;
+  private int nodeId;
   private boolean leader;
   private boolean leaderContact = true;
   private long applyLagBytes;
@@ -40,7 +41,11 @@ public final class LocalReplicatedLog implements ReplicatedLog {
 
   @Override
   public int getLeaderId() {
-    return leader ? 0 : -1;
+    return leader ? nodeId : -1;
+  }
+
+  public void setNodeId(int nodeId) {
+    this.nodeId = nodeId;
   }
 
   @Override
