@@ -14,7 +14,8 @@ class ClusterViewTest {
   /** The queues of a topic whose sealed queues 0, 3 and 4 have been removed. */
   private final List<QueueMetadata> queues =
       IntStream.of(1, 2, 5, 6)
-          .mapToObj(index -> new QueueMetadata(index, 0, index, HashRange.ALL, index, 1, false, 0))
+          .mapToObj(
+              index -> new QueueMetadata(index, 0, index, HashRange.ALL, index, 1, false, 0, 0))
           .toList();
 
   @ParameterizedTest

@@ -67,14 +67,7 @@ public final class ShardPlacer {
           int groupId = range.groupId();
           shards.add(
               new Shard(
-                  nextShardId,
-                  nextShardId,
-                  topic.topicId(),
-                  HashRange.ALL,
-                  groupId,
-                  1,
-                  groupId,
-                  List.of()));
+                  nextShardId, topic.topicId(), HashRange.ALL, groupId, 1, groupId, List.of()));
           nextShardId++;
         }
       }

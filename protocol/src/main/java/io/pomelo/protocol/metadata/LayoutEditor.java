@@ -129,7 +129,7 @@ public final class LayoutEditor {
               QueueRange.coverBoundaries(
                   numbering.openRange(
                       range.groupId(),
-                      range.shardId(),
+                      range,
                       starts.size(),
                       new HashRange(starts.get(0), parent.end()),
                       ids),
@@ -189,7 +189,6 @@ public final class LayoutEditor {
    */
   public LayoutEditor assignRanges(String name, ToIntFunction<QueueRange> shardSelector) {
     TopicMetadata topic = getTopic(name);
-    Numbering numbering = new Numbering(topic);
     List<QueueRange> ranges = new ArrayList<>();
     Set<Integer> leftShardIds = new TreeSet<>();
     for (QueueRange range : topic.queueRanges()) {
@@ -200,11 +199,6 @@ public final class LayoutEditor {
         List<Integer> formerGroupIds = shards.getShard(range.shardId()).formerGroupIds();
         if (!shard.formerGroupIds().containsAll(formerGroupIds)) {
           shards = shards.withShard(shard.withFormerGroups(formerGroupIds));
-        }
-        if (getRootShardId(assigned) != getRootShardId(range)) {
-          assigned =
-              assigned.openAt(
-                  range.openedVersion(), range.firstIndex(), numbering.takeOrdinals(assigned));
         }
       }
       ranges.add(assigned);
@@ -231,7 +225,7 @@ public final class LayoutEditor {
                   range ->
                       range.shardId() == shardId
                           ? numbering.openRange(
-                              groupId, shardId, range.queueCount(), range.hashRange(), ids)
+                              groupId, range, range.queueCount(), range.hashRange(), ids)
                           : range)
               .toList());
     }
@@ -240,27 +234,28 @@ public final class LayoutEditor {
 
   /** Hands out the indexes and ordinals that one topic has not used yet. */
   private final class Numbering {
-    private final Map<Integer, Integer> nextOrdinalsByRoot = new HashMap<>();
+    private final Map<Integer, Integer> nextOrdinalsByHome = new HashMap<>();
     private int nextIndex;
 
     Numbering(TopicMetadata topic) {
       nextIndex = topic.getEndIndex();
       for (QueueRange range : topic.listAllRanges()) {
-        nextOrdinalsByRoot.merge(
-            getRootShardId(range), range.firstOrdinal() + range.queueCount(), Math::max);
+        nextOrdinalsByHome.merge(
+            range.homeGroupId(), range.firstOrdinal() + range.queueCount(), Math::max);
       }
     }
 
-    int takeOrdinals(QueueRange range) {
-      return nextOrdinalsByRoot.merge(getRootShardId(range), range.queueCount(), Integer::sum)
+    private int takeOrdinals(QueueRange range) {
+      return nextOrdinalsByHome.merge(range.homeGroupId(), range.queueCount(), Integer::sum)
           - range.queueCount();
     }
 
+    /** Opens queues in the shard of {@code origin}, and with its home group. */
     QueueRange openRange(
-        int groupId, int shardId, int queueCount, HashRange hashes, QueueIdSource ids) {
+        int groupId, QueueRange origin, int queueCount, HashRange hashes, QueueIdSource ids) {
       QueueRange range =
           new QueueRange(groupId, ids.allocateIds(groupId, queueCount), queueCount, hashes)
-              .withShardId(shardId);
+              .withPlacement(origin.shardId(), origin.homeGroupId());
       nextIndex += queueCount;
       return range.openAt(version, nextIndex - queueCount, takeOrdinals(range));
     }
@@ -352,11 +347,6 @@ public final class LayoutEditor {
 
   private ShardMove getMove(long moveId) {
     return Objects.requireNonNull(shards.findMove(moveId), () -> "no move has id " + moveId);
-  }
-
-  private int getRootShardId(QueueRange range) {
-    Shard shard = shards.findShard(range.shardId());
-    return shard == null ? range.shardId() : shard.rootShardId();
   }
 
   private void assignRanges(String name, int shardId, HashRange hashes, int newShardId) {

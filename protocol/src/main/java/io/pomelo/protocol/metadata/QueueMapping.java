@@ -16,7 +16,7 @@ public record QueueMapping(
     return new QueueMapping(
         Wire.readVarInt(source),
         Wire.readString(source),
-        QueueRange.decode(source).withShardId(Wire.readVarInt(source)),
+        QueueRange.decode(source).decodePlacement(source),
         Wire.readVarInt(source));
   }
 
@@ -25,7 +25,7 @@ public record QueueMapping(
     Wire.writeVarInt(target, topicId);
     Wire.writeString(target, topicName);
     sourceRange.encode(target);
-    Wire.writeVarInt(target, sourceRange.shardId());
+    sourceRange.encodePlacement(target);
     Wire.writeVarInt(target, firstTargetQueueId);
   }
 }

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
  * @param sealedVersion the version that replaced them with successors, or {@link #NOT_SEALED}
  * @param shardId the {@link Shard} of the queues; {@link #encode} omits it, and {@link #decode}
  *     gives it the value of {@code groupId}
+ * @param homeGroupId see {@link QueueMetadata#homeGroupId}; encoded like {@code shardId}
  */
 public record QueueRange(
     int groupId,
@@ -29,7 +30,8 @@ public record QueueRange(
     int firstOrdinal,
     long openedVersion,
     long sealedVersion,
-    int shardId)
+    int shardId,
+    int homeGroupId)
     implements Encodable {
   public static final long NOT_SEALED = 0;
 
@@ -41,7 +43,7 @@ public record QueueRange(
 
   /** Creates a range that gets its indexes and its version when a topic opens it. */
   public QueueRange(int groupId, int firstQueueId, int queueCount, HashRange hashRange) {
-    this(groupId, firstQueueId, queueCount, hashRange, 0, 0, 0, NOT_SEALED, groupId);
+    this(groupId, firstQueueId, queueCount, hashRange, 0, 0, 0, NOT_SEALED, groupId, groupId);
   }
 
   public static QueueRange decode(ByteBuf source) {
@@ -55,6 +57,7 @@ public record QueueRange(
         Wire.readVarInt(source),
         Wire.readVarLong(source),
         Wire.readVarLong(source),
+        groupId,
         groupId);
   }
 
@@ -94,7 +97,8 @@ public record QueueRange(
         firstOrdinal + partIndex,
         openedVersion,
         isSealed(),
-        shardId);
+        shardId,
+        homeGroupId);
   }
 
   /** Adds the queues that own any of {@code hashes} to {@code target}. */
@@ -112,7 +116,16 @@ public record QueueRange(
 
   public QueueRange openAt(long version, int index, int ordinal) {
     return new QueueRange(
-        groupId, firstQueueId, queueCount, hashRange, index, ordinal, version, NOT_SEALED, shardId);
+        groupId,
+        firstQueueId,
+        queueCount,
+        hashRange,
+        index,
+        ordinal,
+        version,
+        NOT_SEALED,
+        shardId,
+        homeGroupId);
   }
 
   QueueRange sealAt(long version) {
@@ -125,10 +138,26 @@ public record QueueRange(
         firstOrdinal,
         openedVersion,
         version,
-        shardId);
+        shardId,
+        homeGroupId);
   }
 
   public QueueRange withShardId(int newShardId) {
+    return withPlacement(newShardId, homeGroupId);
+  }
+
+  /** Writes the fields that {@link #encode} omits. */
+  void encodePlacement(ByteBuf target) {
+    Wire.writeVarInt(target, shardId);
+    Wire.writeVarInt(target, homeGroupId);
+  }
+
+  /** Returns the range with the fields that {@link #encodePlacement} wrote. */
+  QueueRange decodePlacement(ByteBuf source) {
+    return withPlacement(Wire.readVarInt(source), Wire.readVarInt(source));
+  }
+
+  QueueRange withPlacement(int newShardId, int newHomeGroupId) {
     return new QueueRange(
         groupId,
         firstQueueId,
@@ -138,7 +167,8 @@ public record QueueRange(
         firstOrdinal,
         openedVersion,
         sealedVersion,
-        newShardId);
+        newShardId,
+        newHomeGroupId);
   }
 
   /**
@@ -154,7 +184,8 @@ public record QueueRange(
         firstOrdinal,
         version,
         sealedVersion,
-        shardId);
+        shardId,
+        homeGroupId);
   }
 
   /** Returns ranges with exactly the queues from {@code firstPart} up to {@code endPart}. */
@@ -183,7 +214,8 @@ public record QueueRange(
         firstOrdinal + firstPart,
         openedVersion,
         sealedVersion,
-        shardId);
+        shardId,
+        homeGroupId);
   }
 
   /**

@@ -12,7 +12,6 @@ import java.util.stream.Stream;
  * queues of small topics that were placed in it. Any other shard has queues of one topic only.
  *
  * @param shardId never reused
- * @param rootShardId the initial shard from which this one was split, directly or not
  * @param topicId {@link #COLOCATED}, or the only topic
  * @param groupId the owner
  * @param epoch 1 at first, and raised by each change of the owner
@@ -22,7 +21,6 @@ import java.util.stream.Stream;
  */
 public record Shard(
     int shardId,
-    int rootShardId,
     int topicId,
     HashRange hashRange,
     int groupId,
@@ -38,12 +36,11 @@ public record Shard(
 
   /** Returns a co-located shard that has never moved. */
   public static Shard createInitial(int shardId, int groupId, HashRange hashRange) {
-    return new Shard(shardId, shardId, COLOCATED, hashRange, groupId, 1, groupId, List.of());
+    return new Shard(shardId, COLOCATED, hashRange, groupId, 1, groupId, List.of());
   }
 
   public static Shard decode(ByteBuf source) {
     return new Shard(
-        Wire.readVarInt(source),
         Wire.readVarInt(source),
         source.readInt(),
         HashRange.decode(source),
@@ -56,7 +53,7 @@ public record Shard(
   @Override
   public void encode(ByteBuf target) {
     Wire.writeVarInt(target, shardId);
-    Wire.writeVarInt(target, rootShardId);
+
     hashRange.encode(target.writeInt(topicId));
     Wire.writeVarInt(target, groupId);
     Wire.writeVarInt(target, epoch);
@@ -71,27 +68,18 @@ public record Shard(
   /** Returns the shard in its next epoch, owned by {@code newGroupId}. */
   public Shard withOwner(int newGroupId) {
     return new Shard(
-            shardId,
-            rootShardId,
-            topicId,
-            hashRange,
-            newGroupId,
-            epoch + 1,
-            plannedGroupId,
-            formerGroupIds)
+            shardId, topicId, hashRange, newGroupId, epoch + 1, plannedGroupId, formerGroupIds)
         .withFormerGroups(List.of(groupId));
   }
 
   public Shard withPlannedGroup(int newGroupId) {
-    return new Shard(
-        shardId, rootShardId, topicId, hashRange, groupId, epoch, newGroupId, formerGroupIds);
+    return new Shard(shardId, topicId, hashRange, groupId, epoch, newGroupId, formerGroupIds);
   }
 
   /** Returns the shard with {@code addedGroupIds} among its former owners. */
   public Shard withFormerGroups(List<Integer> addedGroupIds) {
     return new Shard(
         shardId,
-        rootShardId,
         topicId,
         hashRange,
         groupId,
@@ -103,13 +91,6 @@ public record Shard(
   /** Returns a part of this shard, which has the same owner, epoch and former owners. */
   Shard createPart(int partId, int partTopicId, HashRange partRange) {
     return new Shard(
-        partId,
-        rootShardId,
-        partTopicId,
-        partRange,
-        groupId,
-        epoch,
-        plannedGroupId,
-        formerGroupIds);
+        partId, partTopicId, partRange, groupId, epoch, plannedGroupId, formerGroupIds);
   }
 }

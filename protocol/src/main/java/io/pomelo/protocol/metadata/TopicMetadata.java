@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -204,36 +203,37 @@ public record TopicMetadata(
         topicId, name, config, newVersion, newLayoutVersion, ranges, sealedRanges);
   }
 
-  /** Returns whether {@link #decode} alone does not restore the ranges' shards. */
+  /** Returns whether {@link #decode} alone does not restore the ranges' shards and home groups. */
   boolean needsShardIds() {
-    return queueRanges.stream().anyMatch(range -> range.shardId() != range.groupId());
+    return queueRanges.stream()
+        .anyMatch(
+            range -> range.shardId() != range.groupId() || range.homeGroupId() != range.groupId());
   }
 
-  /** Writes the shard of each open range, or an empty list unless {@link #needsShardIds}. */
+  /**
+   * Writes the shard and home group of each open range, or an empty list unless {@link
+   * #needsShardIds}.
+   */
   void encodeShardIds(ByteBuf target) {
     Wire.writeList(
         target,
-        needsShardIds() ? queueRanges.stream().map(QueueRange::shardId).toList() : List.of(),
-        Wire::writeVarInt);
+        needsShardIds() ? queueRanges : List.<QueueRange>of(),
+        (buffer, range) -> range.encodePlacement(buffer));
   }
 
-  /** Returns the topic with the shards that {@link #encodeShardIds} wrote. */
+  /** Returns the topic with the fields that {@link #encodeShardIds} wrote. */
   TopicMetadata decodeShardIds(ByteBuf source) {
-    List<Integer> shardIds = Wire.readList(source, Wire::readVarInt);
-    if (shardIds.isEmpty()) {
+    int count = Wire.readCount(source);
+    if (count == 0) {
       return this;
     }
-    if (shardIds.size() != queueRanges.size()) {
+    if (count != queueRanges.size()) {
       throw Wire.newMalformedException(
-          "topic '%s' has %d ranges, but %d shard ids"
-              .formatted(name, queueRanges.size(), shardIds.size()));
+          "topic '%s' has %d ranges, but %d shard ids".formatted(name, queueRanges.size(), count));
     }
-    return withRanges(
-        version,
-        layoutVersion,
-        IntStream.range(0, shardIds.size())
-            .mapToObj(index -> queueRanges.get(index).withShardId(shardIds.get(index)))
-            .toList());
+    List<QueueRange> ranges = new ArrayList<>();
+    queueRanges.forEach(range -> ranges.add(range.decodePlacement(source)));
+    return withRanges(version, layoutVersion, ranges);
   }
 
   /** Returns the change that seals {@code predecessors} and opens {@code successors}. */
@@ -271,19 +271,19 @@ public record TopicMetadata(
   private static List<QueueRange> openRanges(
       List<QueueRange> existing, List<QueueRange> added, long openedVersion) {
     int nextIndex = 0;
-    Map<Integer, Integer> nextOrdinalsByShard = new HashMap<>();
+    Map<Integer, Integer> nextOrdinalsByHome = new HashMap<>();
     for (QueueRange range : existing) {
       nextIndex = Math.max(nextIndex, range.firstIndex() + range.queueCount());
-      nextOrdinalsByShard.merge(
-          range.shardId(), range.firstOrdinal() + range.queueCount(), Math::max);
+      nextOrdinalsByHome.merge(
+          range.homeGroupId(), range.firstOrdinal() + range.queueCount(), Math::max);
     }
     List<QueueRange> opened = new ArrayList<>();
     for (QueueRange range : added) {
       opened.add(
           range.openAt(
-              openedVersion, nextIndex, nextOrdinalsByShard.getOrDefault(range.shardId(), 0)));
+              openedVersion, nextIndex, nextOrdinalsByHome.getOrDefault(range.homeGroupId(), 0)));
       nextIndex += range.queueCount();
-      nextOrdinalsByShard.merge(range.shardId(), range.queueCount(), Integer::sum);
+      nextOrdinalsByHome.merge(range.homeGroupId(), range.queueCount(), Integer::sum);
     }
     return opened;
   }
