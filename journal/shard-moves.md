@@ -14,8 +14,8 @@ it takes effect only if the target has durably stored the state as of the freeze
 | Source | Frozen | `FREEZE_SHARD`, once a read has found the rest small | `DECIDE_MOVE`. Any change of the shard, a new leader and a timeout of 800 ms thaw it |
 | Source | Handed over | `DECIDE_MOVE` with the id of the current freeze | Never |
 | Target | Copying | `IMPORT_PAGE` | The last page of a freeze |
-| Target | Ready | That page, if memory suffices and none of its timers was dropped | `FINISH_IMPORT`, with the source's decision; or metadata that ends the move |
-| Target | Active | `FINISH_IMPORT` | Never |
+| Target | Ready | That page, if memory suffices and none of its timers was dropped | `LEARN_DECISION`, with the source's decision; or metadata that ends the move |
+| Target | Active | `LEARN_DECISION` | Never |
 
 The target drives, and the source keeps no state for a reader: each read has the cursor of the last imported page. So a new leader
 of either group continues from replicated state, and a repeated or late request reads again. The decision is always answered from

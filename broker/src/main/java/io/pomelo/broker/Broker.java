@@ -350,8 +350,9 @@ public final class Broker implements StateMachine, RequestHandler {
   @Override
   public void handleRequest(Request request, ByteBuf body) {
     queues.getExclusion().checkNotExcluded();
-    // A restored controller may have to copy this group's metadata before it can confirm it.
-    if (request.type() != FrameType.GET_METADATA) {
+    // A restored controller may have to copy this group's metadata before it can confirm it, and
+    // another restored group may wait for the outcome of a move.
+    if (request.type() != FrameType.GET_METADATA && request.type() != FrameType.DECIDE_MOVE) {
       queues.getConfirmation().checkConfirmed();
     }
     dispatcher.handleRequest(request, body);

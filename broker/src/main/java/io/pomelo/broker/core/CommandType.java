@@ -75,8 +75,8 @@ public final class CommandType {
   /** The body is a ShardPage and its items. */
   public static final int IMPORT_PAGE = 184;
 
-  /** The body is the source's MoveDecision. */
-  public static final int FINISH_IMPORT = 185;
+  /** The body is the MoveDecision that the other group of the move has answered. */
+  public static final int LEARN_DECISION = 185;
 
   /** The body lists imported cancellations, each with the positions of its timer's copies. */
   public static final int RESOLVE_CANCELLATIONS = 186;

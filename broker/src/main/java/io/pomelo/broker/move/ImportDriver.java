@@ -170,7 +170,7 @@ final class ImportDriver {
         && !state
             .getCursor()
             .isFrozen()) { // A timer that fired now would end the freeze, or make its queue be
-                           // copied again after a thaw.
+      // copied again after a thaw.
       context.timers().pauseFiring(MAX_FIRING_PAUSE_MS);
     }
     if (items.isReadable()
@@ -238,7 +238,7 @@ final class ImportDriver {
           MoveDecision decision =
               Wire.decodeUntrusted(body, FrameType.DECIDE_MOVE.name(), MoveDecision::decode);
           isBusy = true;
-          context.broker().proposer().proposeCommand(CommandType.FINISH_IMPORT, decision);
+          context.broker().proposer().proposeCommand(CommandType.LEARN_DECISION, decision);
         });
   }
 

@@ -33,6 +33,7 @@ public final class MoveService implements BrokerComponent {
   private final ShardImports imports;
   private final ExportService exportService;
   private final ImportThrottle throttle;
+  private final RestoreCheck restoreCheck;
 
   /** Empty unless this replica leads. */
   private final Map<Long, ImportDriver> driversByMoveId = new TreeMap<>();
@@ -67,11 +68,13 @@ public final class MoveService implements BrokerComponent {
             new PendingMoves(broker.groupId(), queues),
             participants);
     throttle = new ImportThrottle(diskUsage, backlog);
+    restoreCheck = new RestoreCheck(context);
+    queues.getConfirmation().setMoveCheck(restoreCheck::isComplete);
     exports = new ShardExports(context, checkpoint);
     imports = new ShardImports(context, checkpoint);
     exportService = new ExportService(context, exports, this::registerCommand);
     registerCommand(CommandType.IMPORT_PAGE, this::applyPage);
-    registerCommand(CommandType.FINISH_IMPORT, this::applyDecision);
+    registerCommand(CommandType.LEARN_DECISION, this::applyDecision);
     queues.getMoves().addOwnerChangeListener(this::onOwnerPublished);
     queues.addNarrowingListener(queueId -> hasLostQueue |= queues.findTopic(queueId) == null);
     queues.addUpdateListener(this::onMetadataChanged);
@@ -80,6 +83,7 @@ public final class MoveService implements BrokerComponent {
         .addRestoreListener(
             _ -> {
               exports.endAllExports();
+              restoreCheck.restartCheck();
               accountMemory();
             });
     broker
@@ -101,7 +105,9 @@ public final class MoveService implements BrokerComponent {
         reports.add(
             new MoveReport(
                 move.moveId(), isSource ? MoveReport.Stage.HANDED_OVER : MoveReport.Stage.ACTIVE));
-      } else if (isSource && move.state() == ShardMove.State.CANCELLING) {
+      } else if (isSource
+          && move.state() == ShardMove.State.CANCELLING
+          && !context.queues().getConfirmation().isPending()) {
         reports.add(new MoveReport(move.moveId(), MoveReport.Stage.CANCELLED));
       } else if (driver != null) {
         reports.add(driver.createReport());
@@ -112,7 +118,11 @@ public final class MoveService implements BrokerComponent {
 
   @Override
   public void poll() {
-    if (!context.broker().log().isLeader() || !isServing()) {
+    if (!context.broker().log().isLeader() || context.queues().getExclusion().isExcluded()) {
+      return;
+    }
+    if (context.queues().getConfirmation().isPending()) {
+      restoreCheck.poll();
       return;
     }
     exportService.poll();
@@ -148,12 +158,6 @@ public final class MoveService implements BrokerComponent {
     imports.captureCheckpoint(builder);
   }
 
-  /** A restored group must not continue a move before it knows whether that has ended. */
-  private boolean isServing() {
-    return !context.queues().getConfirmation().isPending()
-        && !context.queues().getExclusion().isExcluded();
-  }
-
   private void registerCommand(int commandType, Consumer<Command> handler) {
     context
         .broker()
@@ -182,7 +186,12 @@ public final class MoveService implements BrokerComponent {
 
   private void applyDecision(Command command) {
     MoveDecision decision = MoveDecision.decode(command.body());
-    imports.finishImport(decision);
+    PendingMove outgoing = context.pendingMoves().findOutgoingMove(decision.moveId());
+    if (outgoing != null && decision.isHandover()) {
+      exports.handOverShard(outgoing);
+    } else {
+      imports.finishImport(decision);
+    }
     ImportDriver driver = driversByMoveId.get(decision.moveId());
     if (driver != null) {
       driver.onDecisionApplied();

@@ -14,11 +14,12 @@ import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * Whether the group may have lost metadata in a restore or a promotion. It may then have forgotten
- * a seal that it has confirmed, and so must not serve until the controller has no newer version.
+ * a handover, and so must not serve until the controller has no newer version.
  */
 public final class MetadataConfirmation implements BrokerComponent {
   private static final String SECTION = "unconfirmed-metadata";
@@ -37,6 +38,7 @@ public final class MetadataConfirmation implements BrokerComponent {
   private boolean isRequiredByLeader;
 
   private boolean isProposed;
+  private BooleanSupplier areMovesChecked = () -> true;
 
   MetadataConfirmation(
       BrokerContext context, Checkpoint checkpoint, Supplier<ClusterMetadata> appliedMetadata) {
@@ -78,9 +80,14 @@ public final class MetadataConfirmation implements BrokerComponent {
         && context.log().hasRecentLeaderContact();
   }
 
+  /** Makes the confirmation also wait for the targets of the group's pending moves. */
+  public void setMoveCheck(BooleanSupplier areMovesChecked) {
+    this.areMovesChecked = areMovesChecked;
+  }
+
   /** Returns whether this replica has yet to call {@link #proposeConfirmation}. */
   public boolean needsProposal() {
-    return (isPending() && !isProposed) || isRequiredByFollower();
+    return (isPending() && !isProposed && areMovesChecked.getAsBoolean()) || isRequiredByFollower();
   }
 
   /**
@@ -136,6 +143,9 @@ public final class MetadataConfirmation implements BrokerComponent {
   private String describeCause() {
     return "group "
         + context.groupId()
-        + " was restored or promoted, and waits for the controller to confirm its metadata";
+        + " was restored or promoted, and waits for "
+        + (areMovesChecked.getAsBoolean()
+            ? "the controller to confirm its metadata"
+            : "the targets of its pending moves to confirm that it still owns their shards");
   }
 }

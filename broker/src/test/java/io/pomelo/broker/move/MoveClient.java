@@ -16,6 +16,7 @@ import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.timer.CancelTimersRequest;
 import io.pomelo.protocol.transaction.DecideTransactionsRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -30,9 +31,12 @@ final class MoveClient {
   MoveClient(MoveCluster cluster) {
     this.cluster = cluster;
     producers =
-        IntStream.range(0, MoveCluster.GROUP_COUNT)
-            .mapToObj(groupId -> new TestProducer(cluster.getEndpoint(groupId), PRODUCER_GROUP))
-            .toList();
+        new ArrayList<>(
+            IntStream.range(0, MoveCluster.GROUP_COUNT).mapToObj(this::openSession).toList());
+  }
+
+  private TestProducer openSession(int groupId) {
+    return new TestProducer(cluster.getEndpoint(groupId), PRODUCER_GROUP);
   }
 
   TestProducer getProducer(int groupId) {
@@ -79,7 +83,10 @@ final class MoveClient {
       } catch (PomeloException refusal) {
         assertThat(refusal.getErrorCode())
             .as(refusal.getMessage())
-            .isEqualTo(ErrorCode.METADATA_STALE);
+            .isIn(ErrorCode.METADATA_STALE, ErrorCode.SESSION_EXPIRED);
+        if (refusal.getErrorCode() == ErrorCode.SESSION_EXPIRED) {
+          producers.set(groupId, openSession(groupId));
+        }
         cluster.runStep();
       }
     }

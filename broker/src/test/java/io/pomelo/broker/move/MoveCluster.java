@@ -37,6 +37,7 @@ import io.pomelo.protocol.move.ReadShardRequest;
 import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.record.RecordOrigin;
+import io.pomelo.raft.machine.LocalReplicatedLog;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -294,6 +295,22 @@ final class MoveCluster implements AutoCloseable {
     group.restart();
   }
 
+  /** Restarts a group as after the restore of a backup that ends at {@code position}. */
+  void restoreGroup(int groupId, long position) {
+    LocalReplicatedLog log = groups.get(groupId).log;
+    log.rewindTo(position);
+    log.setRestoreGeneration(log.getRestoreGeneration() + 1);
+    restartGroup(groupId, /* losesUnappliedCommands= */ true);
+  }
+
+  void awaitConfirmations() {
+    runUntil(
+        "all groups serve",
+        () ->
+            groups.stream()
+                .noneMatch(group -> group.getBroker().getQueues().getConfirmation().isPending()));
+  }
+
   /** Sends an earlier request again, as a network that has delayed it would. */
   void repeatCall(Call call) {
     unsentCalls.add(
@@ -399,6 +416,11 @@ final class MoveCluster implements AutoCloseable {
   private void runController() {
     if (isControllerDown) {
       return;
+    }
+    for (BrokerFixture group : groups) {
+      if (group.getBroker().getMetadata().getVersion() == published.getVersion()) {
+        group.getBroker().getQueues().getConfirmation().proposeConfirmation();
+      }
     }
     for (ShardMove move : getShards().moves()) {
       MoveReport.Stage sourceStage = findStage(move.sourceGroupId(), move);

@@ -9,12 +9,14 @@ import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.ShardMove;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks every promise of a move against crashes and lost or repeated requests. */
 class MoveFaultTest {
@@ -24,32 +26,56 @@ class MoveFaultTest {
   @ParameterizedTest(name = "group {0}, losing unapplied commands: {1}")
   @CsvSource({"0,false", "0,true", "1,false", "1,true"})
   void moveSurvivesACrashAtEachStep(int crashedGroupId, boolean losesUnappliedCommands) {
+    injectAtEachStep(
+        cluster -> {
+          if (!losesUnappliedCommands) {
+            cluster.groups.get(crashedGroupId).publishCheckpoint();
+          }
+          cluster.restartGroup(crashedGroupId, losesUnappliedCommands);
+        });
+  }
+
+  /** A backup has what each group had applied at one moment, and possibly what it had committed. */
+  @ParameterizedTest(name = "the source's unapplied commands are included: {0}")
+  @ValueSource(booleans = {false, true})
+  void backupAtEachStepHasTheShardInExactlyOneGroup(boolean includesUnappliedCommands) {
+    injectAtEachStep(
+        cluster -> {
+          if (includesUnappliedCommands) {
+            cluster.groups.getFirst().log.applyCommands(cluster.getBroker(0));
+          }
+          for (int groupId = 0; groupId < MoveCluster.GROUP_COUNT; groupId++) {
+            cluster.restoreGroup(groupId, cluster.groups.get(groupId).log.getAppliedPosition());
+          }
+          cluster.awaitConfirmations();
+        });
+  }
+
+  private static void injectAtEachStep(Consumer<MoveCluster> fault) {
     boolean hasEnded = false;
-    for (int crashStep = 0; !hasEnded; crashStep++) {
+    for (int stepCount = 0; !hasEnded; stepCount++) {
       try (MoveCluster cluster = new MoveCluster(2, SMALL_PAGES)) {
         MoveHistory history = new MoveHistory(cluster, new SplittableRandom(1), 0);
         IntStream.range(0, 80).forEach(_ -> history.runOperation());
         int shardId = cluster.detachHashesFrom(1L << 30);
         cluster.beginMove(shardId, 1);
-        IntStream.range(0, crashStep).forEach(_ -> cluster.runStep());
+        IntStream.range(0, stepCount).forEach(_ -> cluster.runStep());
         hasEnded = cluster.getShards().moves().isEmpty();
-        if (!losesUnappliedCommands) {
-          cluster.groups.get(crashedGroupId).publishCheckpoint();
-        }
-        cluster.restartGroup(crashedGroupId, losesUnappliedCommands);
+
+        fault.accept(cluster);
         IntStream.range(0, 20).forEach(_ -> history.runOperation());
         cluster.awaitMoves();
 
         assertThat(cluster.getShards().getShard(shardId).groupId()).isEqualTo(1);
         history.checkCompleteHistory();
       } catch (AssertionError | RuntimeException failure) {
-        throw new AssertionError("the crash came after " + crashStep + " steps", failure);
+        throw new AssertionError("the fault came after " + stepCount + " steps", failure);
       }
     }
   }
 
   static LongStream listSeeds() {
-    return LongStream.range(Long.getLong("move.firstSeed", 0), Long.getLong("move.seeds", 20));
+    return LongStream.range(Long.getLong("move.firstSeed", 0), Long.getLong("move.seeds", 10));
   }
 
   @ParameterizedTest

@@ -3,10 +3,12 @@ package io.pomelo.connector.cluster;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.inspection.AsyncLoop;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.client.inspection.PageReader;
 import io.pomelo.connector.message.StoreLocation;
+import io.pomelo.connector.request.Failures;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Limits;
@@ -118,8 +120,38 @@ public final class MessageReader {
         .thenApply(found -> requireMessage(found, position));
   }
 
-  /** Returns the first message of the transaction at {@code position}, if that is still held. */
-  public CompletableFuture<Optional<LocatedMessage>> findHalfMessage(long position) {
+  /** Returns the first message of a transaction, if this group holds it. */
+  public CompletableFuture<Optional<LocatedMessage>> findHalfMessage(MessageId id) {
+    if (id.groupId() != gateway.getGroupId()) {
+      return findImportedHalfMessage(id);
+    }
+    boolean mayHaveReturned =
+        gateway.getCluster().getMetadataCache().getMetadata().getShards().shards().stream()
+            .anyMatch(shard -> shard.formerGroupIds().contains(id.groupId()));
+    return findHalfMessage(id.position())
+        .thenCompose(
+            found ->
+                found.isEmpty() && mayHaveReturned
+                    ? findImportedHalfMessage(id)
+                    : CompletableFuture.completedFuture(found));
+  }
+
+  private CompletableFuture<Optional<LocatedMessage>> findImportedHalfMessage(MessageId id) {
+    return locateMessage(new LocateMessageRequest(id.position(), id.groupId()))
+        .thenCompose(
+            location ->
+                location.move() instanceof MessageLocation.Imported copy
+                    ? findHalfMessage(copy.recordId())
+                    : CompletableFuture.completedFuture(Optional.<LocatedMessage>empty()))
+        .exceptionallyCompose(
+            failure ->
+                Failures.unwrapFailure(failure) instanceof PomeloException e
+                        && e.getErrorCode() == ErrorCode.MESSAGE_NOT_FOUND
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Optional<LocatedMessage>> findHalfMessage(long position) {
     return findMessages(Source.TRANSACTIONS, 0, createPositionFilter(position), 1)
         .thenApply(found -> found.stream().findFirst());
   }
@@ -214,6 +246,10 @@ public final class MessageReader {
   }
 
   private CompletableFuture<MessageLocation> locateMessage(long position) {
+    return locateMessage(new LocateMessageRequest(position));
+  }
+
+  private CompletableFuture<MessageLocation> locateMessage(LocateMessageRequest request) {
     return gateway
         .loadMetadata()
         .thenCompose(
@@ -222,9 +258,7 @@ public final class MessageReader {
                     () ->
                         gateway.callLeader(
                             new Call<>(
-                                FrameType.LOCATE_MESSAGE,
-                                new LocateMessageRequest(position),
-                                MessageLocation::decode))));
+                                FrameType.LOCATE_MESSAGE, request, MessageLocation::decode))));
   }
 
   private static MessageFilter createPositionFilter(long position) {

@@ -26,8 +26,10 @@ import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -133,7 +135,7 @@ public final class RecallRelay {
     private final TimerCanceller canceller;
     private final List<Integer> initialGroupIds = new ArrayList<>();
     private final Set<Integer> visitedGroupIds = new HashSet<>();
-    private final Set<List<Integer>> followedHandovers = new HashSet<>();
+    private final Map<Integer, Long> followedVersionsByGroupId = new HashMap<>();
     private final long receiptDeadlineNanos = gateway.getMonotonicNanos() + RECEIPT_TIMEOUT_NANOS;
 
     CopyRecall(
@@ -159,13 +161,14 @@ public final class RecallRelay {
           newIds.stream().map(this::visitGroup).toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<Void> visitLaterOwners(int formerGroupId, List<Integer> groupIds) {
-      List<Integer> newIds =
-          groupIds.stream()
-              .filter(groupId -> followedHandovers.add(List.of(formerGroupId, groupId)))
-              .toList();
-      visitedGroupIds.removeAll(newIds);
-      return visitGroups(newIds);
+    private CompletableFuture<Void> visitLaterOwners(int groupId, RecallResult result) {
+      if (!result.laterOwnerIds().isEmpty()
+          && !Objects.equals(
+              followedVersionsByGroupId.put(groupId, result.ownershipVersion()),
+              result.ownershipVersion())) {
+        visitedGroupIds.removeAll(result.laterOwnerIds());
+      }
+      return visitGroups(result.laterOwnerIds());
     }
 
     private CompletableFuture<Void> visitGroup(int groupId) {
@@ -174,7 +177,7 @@ public final class RecallRelay {
           .thenCompose(
               result ->
                   CompletableFuture.allOf(
-                      visitLaterOwners(groupId, result.laterOwnerIds()),
+                      visitLaterOwners(groupId, result),
                       visitGroups(result.groupIds()),
                       LeaderRequests.mapEach(result.timers(), this::resolveTimer)
                           .thenCompose(

@@ -13,13 +13,15 @@ import java.util.List;
  * @param groupIds the groups that can have such timers, if this group's metadata is newer than the
  *     request's
  * @param laterOwnerIds then also the groups that have taken shards over from this one. They may
- *     have done so after an earlier visit, so the recall visits them again
+ *     have done so after an earlier visit, so the recall visits them again for each new {@code
+ *     ownershipVersion}
  */
 public record RecallResult(
     List<RelatedTimer> timers,
     boolean isComplete,
     List<Integer> groupIds,
-    List<Integer> laterOwnerIds)
+    List<Integer> laterOwnerIds,
+    long ownershipVersion)
     implements Encodable {
   /**
    * Unless {@code mayBeAcknowledged}, no client has the timer's acknowledgement, or will get it.
@@ -43,7 +45,7 @@ public record RecallResult(
   }
 
   public RecallResult(List<RelatedTimer> timers, boolean isComplete, List<Integer> groupIds) {
-    this(timers, isComplete, groupIds, List.of());
+    this(timers, isComplete, groupIds, List.of(), 0);
   }
 
   public static RecallResult decode(ByteBuf source) {
@@ -51,7 +53,8 @@ public record RecallResult(
         Wire.readList(source, RelatedTimer::decode),
         source.readBoolean(),
         Wire.readList(source, Wire::readVarInt),
-        Wire.readList(source, Wire::readVarInt));
+        Wire.readList(source, Wire::readVarInt),
+        source.readLong());
   }
 
   @Override
@@ -60,5 +63,6 @@ public record RecallResult(
     target.writeBoolean(isComplete);
     Wire.writeList(target, groupIds, Wire::writeVarInt);
     Wire.writeList(target, laterOwnerIds, Wire::writeVarInt);
+    target.writeLong(ownershipVersion);
   }
 }

@@ -114,8 +114,7 @@ final class TransactionRelay {
   private CompletableFuture<Optional<CheckRelay.HalfMessage>> findHalfMessage(
       OpenTransaction check) {
     return reader
-        .findHalfMessage(
-            Objects.requireNonNull(MessageId.tryParse(check.transactionId())).position())
+        .findHalfMessage(Objects.requireNonNull(MessageId.tryParse(check.transactionId())))
         .thenApply(
             found ->
                 found.map(

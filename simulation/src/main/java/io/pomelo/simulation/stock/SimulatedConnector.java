@@ -129,7 +129,7 @@ final class SimulatedConnector {
       OpenTransaction check) {
     MessageId id = Objects.requireNonNull(MessageId.tryParse(check.transactionId()));
     return reader
-        .findHalfMessage(id.position())
+        .findHalfMessage(id)
         .thenApply(
             found ->
                 found.map(

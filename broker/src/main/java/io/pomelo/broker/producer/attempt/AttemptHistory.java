@@ -327,7 +327,8 @@ public final class AttemptHistory implements BrokerComponent {
               addStoredCall(tracked.timers(), recall.attempt().identity().fingerprint()),
               tracked.isComplete() && ownership.getDecidedVersion() != OwnerResponse.UNDECIDED,
               topic != null && isNewer ? recall.attempt().listCandidateGroupIds(topic) : List.of(),
-              isNewer ? metadata.getShards().listLaterOwners(context.groupId()) : List.of()));
+              isNewer ? metadata.getShards().listLaterOwners(context.groupId()) : List.of(),
+              ownership.getVersion()));
     }
     command.sendResponse(target -> Wire.writeList(target, results));
     return true;

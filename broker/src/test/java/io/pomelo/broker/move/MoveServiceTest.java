@@ -40,7 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cells of the interaction table in journal/shard-moves.md. Shard 0 has the whole topic. */
-class ShardMoveTest {
+class MoveServiceTest {
   private static final long YEAR_MS = Duration.ofDays(365).toMillis();
 
   private final MoveCluster cluster = new MoveCluster(2);
@@ -401,9 +401,8 @@ class ShardMoveTest {
     long backupPosition = source.log.getAppliedPosition();
     cluster.moveShard(0, 1);
 
-    source.log.rewindTo(backupPosition);
-    cluster.restartGroup(0, /* losesUnappliedCommands= */ true);
-    cluster.synchronizeMetadata();
+    cluster.restoreGroup(0, backupPosition);
+    cluster.awaitConfirmations();
 
     assertThat(cluster.getBroker(0).getTransactions().getOpenCount()).isZero();
     assertThat(client.decideTransaction(transaction, true)).isEqualTo(ErrorCode.NONE);
@@ -411,6 +410,29 @@ class ShardMoveTest {
     cluster.advanceClocksMs(60_000);
     cluster.runForMs(100);
     assertThat(cluster.readBodies()).containsExactly("committed", "timer");
+  }
+
+  @Test
+  void restoredSourceLearnsOfAnUnpublishedHandoverBeforeItServes() {
+    client.sendMessage("a", "before");
+    cluster.beginMove(0, 1);
+    cluster.isRequestLost = _ -> true;
+    cluster.synchronizeMetadata();
+    cluster.groups.getFirst().publishCheckpoint();
+    long backupPosition = cluster.groups.getFirst().log.getAppliedPosition();
+    cluster.isControllerDown = true;
+    cluster.isRequestLost = _ -> false;
+    cluster.runUntil(
+        "the target is active",
+        () -> !cluster.getBroker(1).getMetadata().getAppliedMoveIds().isEmpty());
+
+    cluster.restoreGroup(0, backupPosition);
+
+    assertThat(cluster.getBroker(0).getQueues().getConfirmation().needsProposal()).isFalse();
+    cluster.runUntil(
+        "the source may serve", cluster.getBroker(0).getQueues().getConfirmation()::needsProposal);
+    assertThat(cluster.getBroker(0).getMetadata().getTopic(MoveCluster.TOPIC).listGroupIds())
+        .containsExactly(1);
   }
 
   @Test
