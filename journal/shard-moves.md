@@ -33,9 +33,10 @@ apply, because a deposed leader could not know of a later freeze.
 | A pending timer | See below |
 | A topic's deletion or creation | It thaws a frozen shard. A page or freeze with other queues than the target's is not imported |
 | A cancelled move | The source refuses to freeze and reports that. If it has handed over first, the move completes |
-| A restored source | Its export ends, so the target starts again. Metadata with another owner makes it drop the shard |
+| A restored source | Its export ends, so the target starts again. Metadata with another owner makes it drop the shard. Before it serves, it asks the target of each pending move, since the controller may not know of the handover |
 | A restored target | It continues at its older cursor. If the source has handed over, it serves what it has |
-| A backup | It is repeated if a group's shards changed between the groups' cut points |
+| A backup | Its cut pauses apply in all groups, and every message between the groups of a move is sent from applied state. So a backup with a step has its cause too, and needs no further rule |
+| A stock client | See "Attempts" |
 | A full disk or memory limit in the target | The target stops reading or does not become ready, and reports why. The source serves |
 | Mixed versions | A move needs format version 4 in both groups |
 | A 0.3.0 client | It gets the rejection that it knows. Brokers forward its cancellations and decisions, and relay check-backs through the group that its ids name. Its consumer sees the new id of a moved message |
@@ -72,3 +73,38 @@ Handles and transaction ids are unchanged, and carry no routing hash. A hash wou
 also need the topic. Instead, a group that may have given a record away asks all groups, and a client whose id names a removed group
 asks any group to do so. A group that has imported nothing of that origin answers without a read. An imported timer has an *alias* event
 in its bucket, so memory does not grow with the timers.
+
+A 0.3.0 checker takes an id's group from the connection, so under the target's id it would not find its local transaction, and would roll it back.
+The target therefore relays such checks through the first group.
+
+## Attempts
+
+| State | Moves as |
+|---|---|
+| Call ids of the last minute | Rows with the original record id |
+| Timers whose acknowledgement is in doubt | Rows, which the source deletes. It forwards a report that was in flight |
+| Recall fences, up to 8 MB | Eviction marks for each sender, so the target probes the attempts that they cover |
+| Half messages that no client knows yet | Their ids, so they still expire |
+
+Keeping the timers' rows in both groups would have needed no forwarding, but one group could then withdraw a timer that the other had acknowledged.
+
+## What the freeze costs
+
+A batch mixes shards, and its successors cannot pass it, so the source delays all its sends, and all its firing. In the simulator with 1 ms
+disks, that takes four commits. It was not measured on real processes. Rejecting only the shard's records would have made every producer resend them.
+
+## Wrong guesses, and what found them
+
+| Guess | Found by | Correction |
+|---|---|---|
+| Position and due time identify a void copy | The first run of `MoveFaultTest` lost timers | A delayed half message is copied before the freeze, and scheduled after it. It is exempt |
+| A bucket whose queues are all gone can be swept | The same: a late cancellation got `TIMER_NOT_FOUND` | The source keeps the history of timers that may have moved |
+| Some group has the events of a cancelled timer | 16 of 400 seeds of that test | After a purge, the first group verifies the handle against the record |
+| A recall has to follow a handover once | The simulator delivered recalled copies | It repeats its visit of the source, which may hand over meanwhile. It follows once for each ownership version |
+| Only the handover removes queues from a source | Reading | A restored group skips versions, so transactions are dropped after any loss of a queue |
+
+## Limits
+
+- The outcome of a decision or a firing stays in the group where it happened. After that group's removal, a repeated request gets `GROUP_NOT_FOUND`.
+- A cancellation of a moved timer reads its bucket in the owner, and is sent to all groups.
+- Until the activation, `timer count` and the pending-timer metric count a copied timer in both groups.

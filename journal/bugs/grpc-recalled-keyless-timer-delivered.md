@@ -9,5 +9,5 @@
 - **Second case, fixed:** The id's rounding can hide a retry that follows within 3 s, and some clients repeat the born time. A handle now also describes the copies if its timer
   has avoided the group of its call id. `CrossGroupRetryTest#recallCancelsTheTimersOfBothGroups` failed before.
 - **Cost:** Such a recall needs all groups of the topic. While the outage lasts, it cancels the timer that it names and then fails.
-- **Open:** Retries [of Node.js](retried-stock-send-stored-twice.md), and those [across a move](grpc-retry-across-move-stored-twice.md). By reading, so is a quick retry that
+- **Open:** Retries [of Node.js](retried-stock-send-stored-twice.md). By reading, so is a quick retry that
   reaches the recovered group after the acknowledgement of another group was lost.
