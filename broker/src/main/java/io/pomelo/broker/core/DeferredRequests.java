@@ -15,9 +15,9 @@ final class DeferredRequests {
   private static final long MAX_BYTES = 8 << 20;
   private static final int REQUEST_OVERHEAD_BYTES = 128;
 
-  private record DeferredRequest(Request request, byte[] body) {
+  private record DeferredRequest(Request request, ByteBuf body) {
     int getByteCount() {
-      return REQUEST_OVERHEAD_BYTES + body.length;
+      return REQUEST_OVERHEAD_BYTES + body.capacity();
     }
   }
 
@@ -36,7 +36,7 @@ final class DeferredRequests {
               + " bytes of requests wait for the handover of a shard; the limit is "
               + MAX_BYTES);
     }
-    requests.add(new DeferredRequest(request, ByteBufUtil.getBytes(body)));
+    requests.add(new DeferredRequest(request, Unpooled.wrappedBuffer(ByteBufUtil.getBytes(body))));
     byteCount += requests.getLast().getByteCount();
   }
 
@@ -44,10 +44,7 @@ final class DeferredRequests {
   void resumeRequest(BiConsumer<Request, ByteBuf> handler) {
     DeferredRequest deferred = requests.remove();
     byteCount -= deferred.getByteCount();
-    deferred
-        .request()
-        .runOrRefuse(
-            () -> handler.accept(deferred.request(), Unpooled.wrappedBuffer(deferred.body())));
+    deferred.request().runOrRefuse(() -> handler.accept(deferred.request(), deferred.body()));
   }
 
   void removeRequests(ClientConnection connection) {

@@ -22,6 +22,7 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -130,7 +131,7 @@ public final class MoveService implements BrokerComponent {
       driversByMoveId.keySet().stream()
           .filter(moveId -> context.pendingMoves().findIncomingMove(moveId) == null)
           .toList()
-          .forEach(moveId -> driversByMoveId.remove(moveId).close());
+          .forEach(moveId -> Objects.requireNonNull(driversByMoveId.remove(moveId)).close());
     }
     for (PendingMove move : context.pendingMoves().listIncomingMoves()) {
       driversByMoveId

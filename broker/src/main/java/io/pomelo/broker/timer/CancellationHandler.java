@@ -21,7 +21,6 @@ import io.pomelo.storage.schedule.CancelOutcome;
 import io.pomelo.storage.schedule.ScheduleStore;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -42,7 +41,8 @@ final class CancellationHandler {
   private final MovedCancellations movedCancellations;
 
   /** Receives the results of each request whose command is proposed. */
-  private final Map<Request, Consumer<List<ErrorCode>>> responders = new IdentityHashMap<>();
+  private final IdentityHashMap<Request, Consumer<List<ErrorCode>>> responders =
+      new IdentityHashMap<>();
 
   private int unansweredTimerCount;
 
