@@ -41,6 +41,7 @@ class CodecPropertyTest {
           "FindMessagesRequest",
           "GetMetadataRequest",
           "GetOffsetsResponse",
+          "GrantCheckCreditsRequest",
           "GroupReport",
           "HeartbeatRequest",
           "HistoryUpdate",

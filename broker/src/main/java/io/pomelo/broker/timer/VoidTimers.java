@@ -31,8 +31,7 @@ public final class VoidTimers implements Encodable {
    * {@code horizonMs}, except the half messages at {@code heldPositions}.
    */
   @SuppressWarnings("ArrayRecordComponent") // A rule is never compared.
-  private record Rule(int[] queueIds, long endPosition, long horizonMs, Set<Long> heldPositions)
-      implements Encodable {
+  private record Rule(int[] queueIds, long endPosition, long horizonMs, Set<Long> heldPositions) {
     static Rule decode(ByteBuf source) {
       return new Rule(
           Wire.readList(source, Wire::readVarInt).stream().mapToInt(Integer::intValue).toArray(),
@@ -48,8 +47,7 @@ public final class VoidTimers implements Encodable {
           && !heldPositions.contains(position);
     }
 
-    @Override
-    public void encode(ByteBuf target) {
+    void encode(ByteBuf target) {
       Wire.writeList(target, Arrays.stream(queueIds).boxed().toList(), Wire::writeVarInt);
       Wire.writeList(
           target.writeLong(endPosition).writeLong(horizonMs), heldPositions, ByteBuf::writeLong);

@@ -36,7 +36,7 @@ final class StagedRecords implements Encodable {
     @Override
     public void encode(ByteBuf target) {
       originalId.encode(target.writeLong(position));
-      Wire.writeBytes(target, header.array());
+      Wire.writeBytes(target, ByteBufUtil.getBytes(header));
     }
   }
 

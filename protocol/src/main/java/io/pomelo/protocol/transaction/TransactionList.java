@@ -28,10 +28,14 @@ public record TransactionList(
   public static TransactionList decode(ByteBuf source) {
     List<TransactionDescription> transactions =
         Wire.readList(source, TransactionDescription::decode);
-    List<Long> unreadablePositions =
-        source.isReadable() ? Wire.readList(source, ByteBuf::readLong) : List.of();
+    if (!source.isReadable()) {
+      return new TransactionList(transactions);
+    }
+    List<Long> unreadablePositions = Wire.readList(source, ByteBuf::readLong);
     Map<Long, GlobalRecordId> origins = new LinkedHashMap<>();
-    while (source.isReadable()) {
+    // An empty list is written only for the sake of the origins after it.
+    boolean hasOrigins = unreadablePositions.isEmpty() || source.isReadable();
+    for (int remaining = hasOrigins ? Wire.readCount(source) : 0; remaining > 0; remaining--) {
       origins.put(source.readLong(), GlobalRecordId.decode(source));
     }
     return new TransactionList(transactions, unreadablePositions, origins);
@@ -49,6 +53,9 @@ public record TransactionList(
     if (!unreadablePositions.isEmpty() || !origins.isEmpty()) {
       Wire.writeList(target, unreadablePositions, ByteBuf::writeLong);
     }
-    origins.forEach((position, origin) -> origin.encode(target.writeLong(position)));
+    if (!origins.isEmpty()) {
+      Wire.writeVarInt(target, origins.size());
+      origins.forEach((position, origin) -> origin.encode(target.writeLong(position)));
+    }
   }
 }
