@@ -16,7 +16,6 @@ import org.apache.rocketmq.client.exception.MQBrokerException;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.client.producer.SendStatus;
 import org.apache.rocketmq.common.message.Message;
-import org.apache.rocketmq.common.message.MessageAccessor;
 import org.apache.rocketmq.common.message.MessageQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -45,12 +44,12 @@ class MajorityLossTest extends Scenario {
 
     cluster.killNodes(followerIds);
     try {
-      assertThatThrownBy(() -> producer.send(createFirstAttempt("uncertain"), failingQueue))
+      assertThatThrownBy(() -> producer.send(createMessage("uncertain"), failingQueue))
           .isInstanceOfSatisfying(
               MQBrokerException.class,
               e ->
                   assertThat(e.getResponseCode())
-                      .isIn(ResponseCode.OUTCOME_UNKNOWN, ResponseCode.SERVICE_NOT_AVAILABLE));
+                      .isIn(ResponseCode.OUTCOME_UNKNOWN, ResponseCode.SYSTEM_ERROR));
       CompletableFuture<Long> offset =
           CompletableFuture.supplyAsync(
               () ->
@@ -58,14 +57,8 @@ class MajorityLossTest extends Scenario {
                       .getDefaultMQPullConsumerImpl()
                       .getOffsetStore()
                       .readOffset(failingQueue, ReadOffsetType.READ_FROM_STORE));
-      Message refused = createFirstAttempt("refused");
+      Message refused = createMessage("refused");
       refused.setWaitStoreMsgOK(false);
-      assertThatThrownBy(() -> producer.send(refused, failingQueue))
-          .isInstanceOfSatisfying(
-              MQBrokerException.class,
-              e -> assertThat(e.getResponseCode()).isEqualTo(ResponseCode.SERVICE_NOT_AVAILABLE));
-      // An assigned key shows no age, so an earlier attempt may have been stored.
-      MessageAccessor.putProperty(refused, "UNIQ_KEY", "refused");
       assertThatThrownBy(() -> producer.send(refused, failingQueue))
           .isInstanceOfSatisfying(
               MQBrokerException.class,
@@ -118,12 +111,5 @@ class MajorityLossTest extends Scenario {
                     subscription ->
                         subscription.topic().equals(topic) && subscription.lag() >= bodies.size()));
     awaitBodies(consumeConcurrently(createPushConsumer(group)), bodies);
-  }
-
-  /** A generated key makes an attempt look repeated if its thread is descheduled for 2 ms. */
-  private Message createFirstAttempt(String body) {
-    Message message = createMessage(body);
-    MessageAccessor.putProperty(message, "UNIQ_KEY", "");
-    return message;
   }
 }

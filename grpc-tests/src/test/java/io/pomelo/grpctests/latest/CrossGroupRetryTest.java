@@ -22,6 +22,7 @@ import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.server.cluster.LocalCluster;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.apache.rocketmq.shaded.com.google.protobuf.ByteString;
@@ -50,6 +51,7 @@ class CrossGroupRetryTest {
   private SendMessageRequest timer;
   private SendMessageRequest half;
   private String recallHandle;
+  private final List<SendMessageRequest> avoidingTimers = new ArrayList<>();
 
   @BeforeAll
   void repeatSendsDuringAnOutage(@TempDir Path directory) throws Exception {
@@ -66,6 +68,16 @@ class CrossGroupRetryTest {
     cluster.killNodes(List.of(4, 5));
     recallHandle = client.sendUntilStored(timer).getEntries(0).getRecallHandle();
     client.sendUntilStored(half);
+    // Half of the call ids select the second group.
+    for (int index = 0; index < 24; index++) {
+      SendMessageRequest.Builder request = timer.toBuilder();
+      request
+          .getMessagesBuilder(0)
+          .getSystemPropertiesBuilder()
+          .setMessageId(UUID.randomUUID().toString());
+      avoidingTimers.add(request.build());
+      client.sendUntilStored(avoidingTimers.getLast());
+    }
     cluster.startNodes();
     cluster.awaitLeader(SECOND_GROUP_ID);
   }
@@ -75,6 +87,34 @@ class CrossGroupRetryTest {
     client.close();
     nativeClient.close();
     cluster.close();
+  }
+
+  /**
+   * The retries seem to be first attempts, and reach the group that the first ones have avoided.
+   */
+  @Test
+  void recallCancelsTheTimerOfAnAttemptThatAvoidedTheGroup() {
+    List<String> handles = new ArrayList<>();
+    StockClients.awaitAssertion(
+        () -> {
+          handles.clear();
+          avoidingTimers.forEach(
+              request ->
+                  handles.add(client.sendUntilStored(request).getEntries(0).getRecallHandle()));
+          assertThat(avoidingTimers).anyMatch(request -> listCopies(request).size() == 2);
+        });
+
+    for (String handle : handles) {
+      RecallMessageRequest recall =
+          RecallMessageRequest.newBuilder().setTopic(TOPIC).setRecallHandle(handle).build();
+      assertThat(client.createBlockingStub().recallMessage(recall).getStatus().getCode())
+          .isEqualTo(Code.OK);
+    }
+
+    assertThat(avoidingTimers)
+        .flatMap(this::listCopies)
+        .as("timers of the recalled calls")
+        .isEmpty();
   }
 
   @Test

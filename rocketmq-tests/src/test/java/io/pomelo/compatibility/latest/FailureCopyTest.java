@@ -11,6 +11,7 @@ import io.pomelo.client.consumer.origin.MessageOrigin;
 import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.compatibility.TestCluster;
+import io.pomelo.connector.producer.SendOutcome;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -214,7 +215,8 @@ class FailureCopyTest extends Scenario {
     // A busy node refuses a send, and has then not stored it.
     do {
       response = connection.invokeRequest(RequestCode.SEND_MESSAGE_V2, fields, body);
-    } while (response.getCode() == ResponseCode.SERVICE_NOT_AVAILABLE);
+    } while (response.getCode() == ResponseCode.SYSTEM_ERROR
+        && response.getRemark().startsWith(SendOutcome.EARLIER_ATTEMPT_WARNING));
     assertThat(response.getCode()).as("%s", response.getRemark()).isZero();
   }
 

@@ -14,6 +14,7 @@ import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionState;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.compatibility.TestCluster;
+import io.pomelo.connector.producer.SendOutcome;
 import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.TopicNames;
@@ -1521,9 +1522,7 @@ class OffsetSequenceTest extends Scenario {
             TIMEOUT.toMillis());
         return;
       } catch (MQBrokerException e) {
-        assertThat(e.getResponseCode())
-            .as(e.getMessage())
-            .isEqualTo(ResponseCode.SERVICE_NOT_AVAILABLE);
+        assertThat(e.getErrorMessage()).startsWith(SendOutcome.EARLIER_ATTEMPT_WARNING);
       }
     }
   }

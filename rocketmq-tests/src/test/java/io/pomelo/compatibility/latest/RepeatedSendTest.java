@@ -297,6 +297,19 @@ class RepeatedSendTest extends Scenario {
   }
 
   @Test
+  void retryOfAHalfMessageWithAnOldKeyLeavesOneTransaction() throws Exception {
+    createTopic(1);
+    Message half = createMessage("half", "TRAN_MSG", true);
+    MessageAccessor.putProperty(half, "PGROUP", group);
+    long bornAtMs = beginCall(half) + 60_000;
+    storeUnacknowledgedAttempt(half, bornAtMs);
+
+    sendAttempt(SECOND_GROUP_NODE, createAttempt(half, bornAtMs + 10));
+
+    awaitAssertion(() -> assertThat(listMessages()).as("transactions of one call").hasSize(1));
+  }
+
+  @Test
   void callsWithOneRecentKeyHaveSeparateTransactions() throws Exception {
     sendHalfMessageTwice(0);
 

@@ -8,6 +8,8 @@ import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.producer.AcknowledgedAttempt;
@@ -20,6 +22,7 @@ import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.protocol.producer.SendAttempt.Timing;
 import io.pomelo.protocol.producer.SendAttempt.Tracking;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
@@ -209,6 +212,44 @@ class AttemptTrackingTest {
         .map(fixture.newProducer("shop")::commit)
         .containsExactly(ErrorCode.TRANSACTION_CONFLICT, ErrorCode.NONE);
     assertThat(fixture.readBodies("orders")).containsExactly("half");
+  }
+
+  /** A new leader checks old transactions at once. */
+  @Test
+  void halfMessageIsCheckedOnlyAfterItsAcknowledgement() {
+    long transactionId = prepareAttempt(10, false, Tracking.TRACKED).firstRecordPosition();
+    fixture.publishCheckpoint();
+    fixture.setLeader(false);
+    fixture.advanceMs(10_000);
+    fixture.restart();
+    fixture.setLeader(true);
+    RecordingConnection checker = new RecordingConnection();
+    fixture.executeRequest(
+        checker, FrameType.GRANT_CHECK_CREDITS, new GrantCheckCreditsRequest("shop", 1));
+    fixture.advanceMs(500);
+    assertThat(checker.takePushes(FrameType.CHECK_TRANSACTIONS)).isEmpty();
+
+    node.reportAttempts(ACKNOWLEDGING, transactionId);
+    fixture.advanceMs(4000);
+
+    assertThat(checker.takePushes(FrameType.CHECK_TRANSACTIONS)).hasSize(1);
+  }
+
+  @Test
+  void restoreMakesEveryAttemptPossiblyAcknowledged() {
+    long timerId = storeTimer(identify(1, 1));
+    long transactionId = prepareAttempt(10, false, Tracking.TRACKED).firstRecordPosition();
+    fixture.setLeader(false);
+    fixture.log.setRestoreGeneration(1);
+    fixture.setLeader(true);
+    fixture.runUntilIdle();
+    fixture.getBroker().getQueues().getConfirmation().proposeConfirmation();
+    fixture.advanceMs(4000);
+
+    assertThat(fixture.getBroker().getTransactions().isOpen(fixture.toPosition(transactionId)))
+        .isTrue();
+    assertThat(recallAttempt(identify(1, 2)).timers())
+        .containsExactly(describeTimer(timerId, true));
   }
 
   @Test
