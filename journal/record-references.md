@@ -41,6 +41,11 @@ replicas, whatever checkpoint each has started from.
 
 Reads of a header alone have no reference: locating an id, the topic of a restricted cancellation, and the search by time. A lookup then reads the record through its reference.
 
+## Evidence
+
+- With the comparison disabled, `StaleRecordTest` fails, and so do 9 of the simulator's seeds 1000 to 1119, in each of which a consumer receives a wrong body. With it, all of them pass.
+- At version 3, 50,000 appends to three queues gave the same checkpoint section as release 0.3.0, and queue and journal files of the same sizes and hashes.
+
 ## What removing the erasure of recycled segments needs
 
 1. **No reference without a checksum in a recycled segment.** Those reference only positions below the change to version 4. Record that position in the checkpoint, and skip the erasure only for

@@ -180,14 +180,9 @@ final class TimerCancellationTest {
 
   @Test
   void inventedHandleIsNotFoundWhileManyHeadersAreRead() {
-    Timer[] handles =
-        timers.sendDelayed(CancelTimersRequest.MAX_TIMERS, _ -> 1000).toArray(Timer[]::new);
     Timer later = timers.sendDelayed("later", 5000);
-    node.storage.evictCache();
-    node.executors.coldRead.setPaused(true);
-    sendCancellation(handles);
-    sendCancellation(handles);
-    Request request = sendCancellation(new Timer(later.position(), handles[0].deliverAtMs()));
+    cancelWhileReadsArePaused(2);
+    Request request = sendCancellation(new Timer(later.position(), timers.startMs + 1000));
     node.runUntilIdle();
     node.executors.coldRead.setPaused(false);
 
@@ -198,15 +193,8 @@ final class TimerCancellationTest {
 
   @Test
   void slowDiskRefusesNoCancellation() {
-    Timer[] handles =
-        timers.sendDelayed(CancelTimersRequest.MAX_TIMERS, _ -> 1000).toArray(Timer[]::new);
     Timer later = timers.sendDelayed("later", 5000);
-    node.storage.evictCache();
-    node.executors.coldRead.setPaused(true);
-    for (int count = 0; count < 64; count++) {
-      sendCancellation(handles);
-      node.runUntilIdle();
-    }
+    cancelWhileReadsArePaused(64);
     Request request = sendCancellation(later);
     node.runUntilIdle();
     node.executors.coldRead.setPaused(false);
@@ -218,13 +206,8 @@ final class TimerCancellationTest {
 
   @Test
   void bucketVerifiesCancellationsWhileManyHeadersAreRead() {
-    Timer[] handles =
-        timers.sendDelayed(CancelTimersRequest.MAX_TIMERS, _ -> 1000).toArray(Timer[]::new);
     Timer later = timers.sendDelayed("later", 5000);
-    node.storage.evictCache();
-    node.executors.coldRead.setPaused(true);
-    sendCancellation(handles);
-    sendCancellation(handles);
+    cancelWhileReadsArePaused(2);
 
     assertThat(cancelTimers(later)).containsExactly(NONE);
     node.executors.coldRead.setPaused(false);
@@ -277,6 +260,18 @@ final class TimerCancellationTest {
 
     assertThatThrownBy(() -> cancelTimers(timer))
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.NOT_LEADER);
+  }
+
+  /** Sends full requests for timers that are due in 1 s, and whose records have left memory. */
+  private void cancelWhileReadsArePaused(int requestCount) {
+    Timer[] handles =
+        timers.sendDelayed(CancelTimersRequest.MAX_TIMERS, _ -> 1000).toArray(Timer[]::new);
+    node.storage.evictCache();
+    node.executors.coldRead.setPaused(true);
+    for (int count = 0; count < requestCount; count++) {
+      sendCancellation(handles);
+      node.runUntilIdle();
+    }
   }
 
   private Timer prepareDelayed(long delayMs) {
