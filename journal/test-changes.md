@@ -399,4 +399,5 @@ These changes await a second reader.
 | `TimerCancellationTest#slowDiskRefusesNoCancellation` | Expects the unknown result instead of `NONE`, and also that no timer fires | An unverified cancellation says so |
 | `KeySearchTimeLimitTest#searchFindsALookupKeyBeyondTheTimeLimitOfItsScan` | Replaced by `#resultThatLacksAMessageBeyondTheTimeLimitSaysSo`, which is weaker | It needed an index, and contradicted `#incompleteScanDoesNotReportThatNoMessageHasTheKey` |
 | `TruncatedRecordTest` | The former expected failure passes the reference's checksum. The other two pass none | They still test the erasure |
+| `StorageVerifierTest` | Its forged entries have the wide layout | |
 | `QueueIndexCrashTest` | Entries have the new fields, and the version rises during most runs | |

@@ -44,7 +44,8 @@ class StorageVerifierTest {
 
   // The first two entries of a block, and their fields.
   private static final int FIRST_ENTRY = 32;
-  private static final int SECOND_ENTRY = 64;
+  private static final int SECOND_ENTRY = 72;
+  private static final int EXTENSION_FIELD = 32;
   private static final int POSITION_FIELD = 8;
   private static final int REFERENCE_BYTES = 24;
 
@@ -202,9 +203,17 @@ class StorageVerifierTest {
   @Test
   void findsAnIndexEntryForAnotherQueue() throws IOException {
     ByteBuffer other = readBlock(listFiles(".*/index/1-0.queue").getFirst());
-    forgeBlock(INDEX_FILE, block -> block.put(FIRST_ENTRY, other, FIRST_ENTRY, REFERENCE_BYTES));
+    forgeBlock(INDEX_FILE, block -> copyFirstReference(other, block, FIRST_ENTRY));
 
     assertFinding(Invariant.I1, INDEX_FILE, "another queue");
+  }
+
+  @Test
+  void findsAnIndexEntryWithTheChecksumOfAnotherRecord() throws IOException {
+    int checksumIndex = FIRST_ENTRY + EXTENSION_FIELD + Integer.BYTES;
+    forgeBlock(INDEX_FILE, block -> block.putInt(checksumIndex, ~block.getInt(checksumIndex)));
+
+    assertFinding(Invariant.I1, INDEX_FILE, "the checksum in its reference");
   }
 
   @Test
@@ -224,7 +233,7 @@ class StorageVerifierTest {
 
   @Test
   void findsAMessageThatIsIndexedTwiceAndTheOneThatItDisplaces() throws IOException {
-    forgeBlock(INDEX_FILE, block -> block.put(SECOND_ENTRY, block, FIRST_ENTRY, REFERENCE_BYTES));
+    forgeBlock(INDEX_FILE, block -> copyFirstReference(block, block, SECOND_ENTRY));
 
     assertFinding(Invariant.I2, INDEX_FILE, "indexes the same message as offset 0 of queue 0");
     assertFinding(Invariant.I2, INDEX_FILE, "that the log publishes");
@@ -242,6 +251,13 @@ class StorageVerifierTest {
     earlyLog.restoreFiles(fileSystem, /* isInPlace= */ false);
 
     assertFinding(Invariant.I3, "checkpoint-", "not in the durable log");
+  }
+
+  /** Copies all fields of the first entry of {@code source} except its attribute. */
+  private static void copyFirstReference(ByteBuffer source, ByteBuffer target, int entryIndex) {
+    target
+        .put(entryIndex, source, FIRST_ENTRY, REFERENCE_BYTES)
+        .putLong(entryIndex + EXTENSION_FIELD, source.getLong(FIRST_ENTRY + EXTENSION_FIELD));
   }
 
   private VerificationReport verifyDirectory() throws IOException {
