@@ -53,6 +53,7 @@ The health cause leaves the cluster healthy. Early expiry is the steady state of
 On a full disk with unequal topics, compaction now copies the smaller histories, which 0.3.0 deleted. Each such record is written at least once more, and a
 `ReclaimSearch` reads the index of all compacted files. The effect on throughput was not measured. Two tests that expected no compaction,
 `shortTimersCauseNoCompaction` and `backlogThatIsBeingConsumedIsNotCopied`, relied on that deletion; their small topics now have a retention of 100 ms.
+`LostWriteTest` relied on padding that expires steadily to reach a recycled segment, and now sends until it is in one.
 
 Each replica reads its indexes once when its disk becomes half full, and after a restart. A leader that has not finished expires nothing early, and slows sends if the disk fills meanwhile.
 

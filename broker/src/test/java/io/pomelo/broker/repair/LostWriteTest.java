@@ -12,6 +12,7 @@ import io.pomelo.raft.config.ScrubOptions;
 import io.pomelo.raft.simulation.SimulatedNode;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.FileIdentity;
 import io.pomelo.storage.file.MemoryFileSystem;
 import io.pomelo.storage.file.MemoryFileSystem.Operation;
 import io.pomelo.storage.file.OpenMode;
@@ -29,7 +30,10 @@ import org.junit.jupiter.api.Timeout;
 /** One block of a follower's log returns to the content that it had just before its last write. */
 @Timeout(120)
 class LostWriteTest {
+  private static final int SEGMENT_SIZE = (int) BrokerGroup.DISK_BUDGET_BYTES / 128;
+
   private final BrokerGroup brokers = new BrokerGroup(new ScrubOptions(1, 3_600_000));
+  private final Map<FileIdentity, Path> firstNamesByFile = new HashMap<>();
 
   @Test
   void previousContentOfARecycledSegmentIsNeverServed() throws IOException {
@@ -48,7 +52,10 @@ class LostWriteTest {
         });
     // Records of equal size have equal offsets in their blocks.
     TestSubscription subscription = new TestSubscription(brokers, brokers.traffic, "analytics");
-    for (int count = 1; count <= 2000; count++) {
+    for (int count = 1; count <= 4000; count++) {
+      if (isFillingRecycledSegment(follower) && count > 2000) {
+        break;
+      }
       brokers.producer.send(TestMessage.of(brokers.traffic, "a", "declined"));
       if (count % 50 == 0) {
         subscription.acknowledgeUpTo(count);
@@ -70,11 +77,8 @@ class LostWriteTest {
     brokers.group.runFor(20);
     fileSystem.setFaultInjector(MemoryFileSystem.FaultInjector.NONE);
     long position = brokers.getBroker().getRecordIds().toPosition(recordId);
-    int segmentSize = (int) BrokerGroup.DISK_BUDGET_BYTES / 128;
-    int blockOffset = (int) (position % segmentSize) / Blocks.SIZE * Blocks.SIZE;
-    Path segment =
-        SimulatedNode.DIRECTORY.resolve(
-            "log/%020d.log".formatted(position - position % segmentSize));
+    int blockOffset = (int) (position % SEGMENT_SIZE) / Blocks.SIZE * Blocks.SIZE;
+    Path segment = resolveSegment(position);
     assertThat(findAcceptedRecord(handlesByPath))
         .as("names that the file of %s has had", segment)
         .anyMatch(path -> !path.equals(segment));
@@ -88,6 +92,21 @@ class LostWriteTest {
 
     assertThat(BrokerGroup.listCompactedFiles(follower)).isNotEmpty();
     brokers.assertBodies(orders, List.of("accepted"));
+  }
+
+  /** Returns whether the log ends in the first half of a file that was another segment before. */
+  private boolean isFillingRecycledSegment(SimulatedNode<Broker> node) throws IOException {
+    long position = node.getStatus().durablePosition() - 1;
+    Path segment = resolveSegment(position);
+    Path firstName =
+        firstNamesByFile.computeIfAbsent(
+            node.getFileSystem().getFileIdentity(segment), _ -> segment);
+    return !firstName.equals(segment) && position % SEGMENT_SIZE < SEGMENT_SIZE / 2;
+  }
+
+  private static Path resolveSegment(long position) {
+    return SimulatedNode.DIRECTORY.resolve(
+        "log/%020d.log".formatted(position - position % SEGMENT_SIZE));
   }
 
   /** Closes the handles, and returns the paths of those whose file contains the record. */
