@@ -13,6 +13,7 @@ import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.ControllerRequests;
+import io.pomelo.client.cluster.ControllerRequests.AppliedChange;
 import io.pomelo.client.inspection.ClusterConsumerGroupAdmin;
 import io.pomelo.client.inspection.ClusterDeadLetterAdmin;
 import io.pomelo.client.inspection.ClusterMessageAdmin;
@@ -67,7 +68,7 @@ public final class ClusterAdminClient implements AdminClient {
   public CompletableFuture<TopicMetadata> createTopicAsync(
       String name, int queueCount, TopicSettings settings) {
     return controller
-        .changeMetadata(
+        .applyChange(
             FrameType.CREATE_TOPIC,
             operationId ->
                 new CreateTopicRequest(
@@ -75,7 +76,7 @@ public final class ClusterAdminClient implements AdminClient {
                     name,
                     queueCount,
                     toNewConfig(toAlterRequest(operationId, name, settings))))
-        .thenApply(metadata -> checkMinRetention(metadata.getTopic(name), settings));
+        .thenApply(change -> getChangedTopic(change, name, settings));
   }
 
   @Override
@@ -86,9 +87,9 @@ public final class ClusterAdminClient implements AdminClient {
   @Override
   public CompletableFuture<TopicMetadata> alterTopicAsync(String name, TopicSettings settings) {
     return controller
-        .changeMetadata(
+        .applyChange(
             FrameType.ALTER_TOPIC, operationId -> toAlterRequest(operationId, name, settings))
-        .thenApply(metadata -> checkMinRetention(metadata.getTopic(name), settings));
+        .thenApply(change -> getChangedTopic(change, name, settings));
   }
 
   /** Throws what {@link #alterTopic} would for an invalid value. */
@@ -113,7 +114,7 @@ public final class ClusterAdminClient implements AdminClient {
                     operationId,
                     name,
                     topic.map(TopicMetadata::topicId).orElse(DeleteTopicRequest.NO_TOPIC)))
-        .thenAccept(metadata -> {});
+        .thenAccept(change -> {});
   }
 
   @Override
@@ -268,9 +269,17 @@ public final class ClusterAdminClient implements AdminClient {
         new TopicConfig(retentionMs, TopicConfig.DEFAULT.transactionOrder()));
   }
 
-  /** A controller of release 0.3.0 applies a request without its {@code min-retention}. */
-  private static TopicMetadata checkMinRetention(TopicMetadata topic, TopicSettings settings) {
-    if (Objects.requireNonNullElse(toMillis(settings.minRetention()), 0L) > 0
+  private static TopicMetadata getChangedTopic(
+      AppliedChange change, String name, TopicSettings settings) {
+    TopicMetadata topic = change.metadata().findTopic(name);
+    if (topic == null) {
+      throw new PomeloException(
+          ErrorCode.TOPIC_NOT_FOUND,
+          "the change was applied, but a later one has deleted topic '" + name + "'");
+    }
+    // A controller of release 0.3.0 applies a request without its min-retention.
+    if (topic.version() <= change.version()
+        && Objects.requireNonNullElse(toMillis(settings.minRetention()), 0L) > 0
         && topic.config().minRetentionMs() == 0) {
       throw new PomeloException(
           ErrorCode.UNSUPPORTED_REQUEST,

@@ -18,6 +18,9 @@ import java.util.function.Function;
 
 /** Sends administrative requests to the controller's leader. */
 public final class ControllerRequests {
+  /** A change's first version, and metadata that includes it and possibly later changes. */
+  public record AppliedChange(long version, ClusterMetadata metadata) {}
+
   private final ClusterClient cluster;
   private final Duration timeout;
 
@@ -29,11 +32,17 @@ public final class ControllerRequests {
   /** Applies a change once, whatever is retried, and returns metadata that includes it. */
   public CompletableFuture<ClusterMetadata> changeMetadata(
       FrameType type, Function<UUID, MetadataChangeRequest> requestFactory) {
+    return applyChange(type, requestFactory).thenApply(AppliedChange::metadata);
+  }
+
+  /** As {@link #changeMetadata}, for a caller that must tell its change from later ones. */
+  public CompletableFuture<AppliedChange> applyChange(
+      FrameType type, Function<UUID, MetadataChangeRequest> requestFactory) {
     return cluster.submitOperation(callback -> sendChange(type, requestFactory, callback));
   }
 
-  /** As {@link #changeMetadata}, for a request that depends on the current topic {@code name}. */
-  public CompletableFuture<ClusterMetadata> changeTopic(
+  /** As {@link #applyChange}, for a request that depends on the current topic {@code name}. */
+  public CompletableFuture<AppliedChange> changeTopic(
       FrameType type,
       String name,
       BiFunction<UUID, Optional<TopicMetadata>, MetadataChangeRequest> requestFactory) {
@@ -64,7 +73,7 @@ public final class ControllerRequests {
   private void sendChange(
       FrameType type,
       Function<UUID, MetadataChangeRequest> requestFactory,
-      Callback<ClusterMetadata> callback) {
+      Callback<AppliedChange> callback) {
     // An invalid argument is reported without a connection.
     var unused = requestFactory.apply(new UUID(0, 0));
     long deadlineNanos = getMonotonicNanos() + timeout.toNanos();
@@ -82,13 +91,13 @@ public final class ControllerRequests {
     private final FrameType type;
     private final Function<UUID, MetadataChangeRequest> requestFactory;
     private final long deadlineNanos;
-    private final Callback<ClusterMetadata> callback;
+    private final Callback<AppliedChange> callback;
 
     Change(
         FrameType type,
         Function<UUID, MetadataChangeRequest> requestFactory,
         long deadlineNanos,
-        Callback<ClusterMetadata> callback) {
+        Callback<AppliedChange> callback) {
       this.type = type;
       this.requestFactory = requestFactory;
       this.deadlineNanos = deadlineNanos;
@@ -129,7 +138,7 @@ public final class ControllerRequests {
                 callback::onFailure));
   }
 
-  private void loadVersion(long version, Callback<ClusterMetadata> callback) {
+  private void loadVersion(long version, Callback<AppliedChange> callback) {
     cluster
         .getMetadataCache()
         .loadMetadata(
@@ -140,7 +149,7 @@ public final class ControllerRequests {
             Callback.of(
                 metadata -> {
                   if (metadata.getVersion() >= version) {
-                    callback.onResponse(metadata);
+                    callback.onResponse(new AppliedChange(version, metadata));
                   } else {
                     callback.onFailure(
                         new RequestException(
