@@ -19,7 +19,8 @@ public interface AdminClient {
 
   /**
    * Creates a topic with {@code queueCount} queues over all broker groups, or fails with
-   * TOPIC_EXISTS. Every client can use the topic as soon as this returns. The result can include later changes by other clients. If one has deleted the topic, this fails with TOPIC_NOT_FOUND.
+   * TOPIC_EXISTS. Every client can use the topic as soon as this returns. The result can include
+   * later changes by other clients. If one has deleted the topic, this fails with TOPIC_NOT_FOUND.
    */
   TopicMetadata createTopic(String name, int queueCount, TopicSettings settings);
 
