@@ -12,6 +12,7 @@ import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.core.GroupRequests;
 import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.broker.core.RecordIds;
+import io.pomelo.broker.growth.AncestryMover;
 import io.pomelo.broker.growth.SubscriptionMover;
 import io.pomelo.broker.history.HistoryClient;
 import io.pomelo.broker.history.HistoryService;
@@ -187,6 +188,7 @@ public final class Broker implements StateMachine, RequestHandler {
     SequencedMap<String, MoveParticipant> participants = new LinkedHashMap<>();
     participants.put("transactions", transactions.getMoves());
     participants.put("subscriptions", subscriptionMover);
+    participants.put("ancestries", new AncestryMover(queues));
     participants.put("attempts", attempts.getMoves());
     moves =
         new MoveService(

@@ -111,6 +111,11 @@ public final class RecordIds implements BrokerComponent {
     restoreListeners.add(listener);
   }
 
+  /** Returns the lowest id of an epoch that begins at {@code timeMs}. */
+  public static long computeClockId(long timeMs) {
+    return Math.clamp(timeMs - ORIGIN_MS, 0, MAX_CLOCK_ID / IDS_PER_MS) * IDS_PER_MS;
+  }
+
   /** Returns the restore generation of the applied state. */
   public long getRestoreGeneration() {
     return restoreGeneration;
@@ -170,7 +175,7 @@ public final class RecordIds implements BrokerComponent {
     if (majorityTimeMs != Long.MIN_VALUE) {
       timeMs = Math.clamp(timeMs, majorityTimeMs, majorityTimeMs + MAX_CLOCK_LEAD_MS);
     }
-    long clockId = Math.clamp(timeMs - ORIGIN_MS, 0, MAX_CLOCK_ID / IDS_PER_MS) * IDS_PER_MS;
+    long clockId = computeClockId(timeMs);
     long lastId = Math.max(toId(dispatcher.getCommandPosition()), firstIds[firstIds.length - 1]);
     if (witnessedId > Math.max(lastId, clockId)) {
       // The clocks are behind a lost history, which may have continued after the witness's report.

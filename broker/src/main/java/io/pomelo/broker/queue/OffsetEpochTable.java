@@ -66,17 +66,27 @@ final class OffsetEpochTable {
 
   /** Returns the epochs, oldest first, of the queue that has had {@code row} since a position. */
   List<OffsetEpoch> listEpochs(String topicName, int row, long openedPosition) {
-    long firstBase = getFirstBase(topicName);
-    List<OffsetEpoch> epochs = new ArrayList<>(List.of(new OffsetEpoch(firstBase, 0)));
+    return appendRestores(
+        List.of(new OffsetEpoch(getFirstBase(topicName), 0)), 0, row, openedPosition);
+  }
+
+  /**
+   * Returns the epochs, oldest first, of a queue that had {@code epochs} at log {@code position}.
+   */
+  List<OffsetEpoch> continueEpochs(List<OffsetEpoch> epochs, long position, int row) {
+    List<OffsetEpoch> all = appendRestores(epochs, position, row, position);
+    return all.subList(Math.max(0, all.size() - MAX_RESTORES - 1), all.size());
+  }
+
+  private List<OffsetEpoch> appendRestores(
+      List<OffsetEpoch> earlier, long minPosition, int row, long openedPosition) {
+    List<OffsetEpoch> epochs = new ArrayList<>(earlier);
     for (Restore restore : restores) {
-      if (restore.base() > firstBase) {
+      if (restore.position() >= minPosition && restore.base() > earlier.getLast().base()) {
         epochs.add(
             new OffsetEpoch(
                 restore.base(),
-                // A queue that was hidden at the restore has no end offset there.
-                openedPosition < restore.position() && row < restore.endOffsetsByRow().length
-                    ? restore.endOffsetsByRow()[row]
-                    : 0));
+                openedPosition < restore.position() ? restore.endOffsetsByRow()[row] : 0));
       }
     }
     return epochs;
@@ -86,16 +96,26 @@ final class OffsetEpochTable {
     highestEndOffset = Math.max(highestEndOffset, endOffset);
   }
 
-  /** Starts the next queues of {@code topicName} above the recorded ends of its removed ones. */
-  void raiseBase(String topicName) {
+  /**
+   * Starts the next queues of {@code topicName} above the recorded ends of its removed ones.
+   *
+   * @param clockId 0, or the record id of the present time. Its base exceeds the offsets that other
+   *     groups have had
+   */
+  void raiseBase(String topicName, long clockId) {
     long base = Math.max(getFirstBase(topicName), getRestoreBase());
-    basesByName.putLast(topicName, computeBaseAbove(base + highestEndOffset));
+    basesByName.putLast(
+        topicName,
+        computeBaseAbove(Math.max(clockId / RECORD_IDS_PER_OFFSET, base + highestEndOffset)));
   }
 
   /** {@code firstRecordId} also exceeds the ids of lost histories, whose bases are unknown. */
-  void recordRestore(long firstRecordId, long position, long[] endOffsetsByRow) {
+  void recordRestore(
+      long firstRecordId, long position, long[] endOffsetsByRow, long highestImportedBase) {
     Arrays.stream(endOffsetsByRow).forEach(this::recordEndOffset);
-    long highestBase = basesByName.values().stream().reduce(getRestoreBase(), Math::max);
+    long highestBase =
+        basesByName.values().stream()
+            .reduce(Math.max(getRestoreBase(), highestImportedBase), Math::max);
     long base =
         computeBaseAbove(
             Math.max(firstRecordId / RECORD_IDS_PER_OFFSET, highestBase + highestEndOffset));

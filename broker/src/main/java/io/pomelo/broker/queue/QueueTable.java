@@ -8,11 +8,13 @@ import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.core.MemoryAccounting;
+import io.pomelo.broker.core.RecordIds;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.OffsetEpoch;
+import io.pomelo.protocol.consumer.QueueAncestry;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.memory.MemoryUse;
@@ -76,6 +78,7 @@ public final class QueueTable implements BrokerComponent {
   private final GroupExclusion exclusion;
   private final MetadataConfirmation confirmation;
   private final OffsetEpochTable offsetEpochs;
+  private final QueueAncestries ancestries;
   private final QueueLineages lineages;
   private final QueueMoves moves;
   private final RemoteHistory remoteHistory;
@@ -132,6 +135,7 @@ public final class QueueTable implements BrokerComponent {
     prefixCutoffs = new PrefixCutoffs(indexStore, timeSearch);
     counter = new MessageCounter(context.clock(), this, indexStore);
     offsetEpochs = new OffsetEpochTable(checkpoint);
+    ancestries = new QueueAncestries(checkpoint);
     context.recordIds().addRestoreListener(this::beginOffsetEpoch);
     seals = new QueueSeals(indexStore);
     exclusion = new GroupExclusion(context, checkpoint);
@@ -164,15 +168,32 @@ public final class QueueTable implements BrokerComponent {
     if (context.log().getFormatVersion() >= FormatVersion.V3) {
       long[] endOffsets = new long[rowLimit];
       streamQueueIds().forEach(id -> endOffsets[QueueIds.getRow(id)] = indexStore.getEndOffset(id));
-      offsetEpochs.recordRestore(firstRecordId, dispatcher.getCommandPosition(), endOffsets);
+      offsetEpochs.recordRestore(
+          firstRecordId, dispatcher.getCommandPosition(), endOffsets, ancestries.findHighestBase());
     }
   }
 
   /** Returns the epochs of an existing queue, oldest first. */
   public List<OffsetEpoch> listOffsetEpochs(int queueId) {
     int row = QueueIds.getRow(queueId);
-    return offsetEpochs.listEpochs(
-        Objects.requireNonNull(topics[row]).name(), row, openedPositions[row]);
+    QueueAncestries.Entry entry = ancestries.getEntry(queueId);
+    return entry.epochs().isEmpty()
+        ? offsetEpochs.listEpochs(
+            Objects.requireNonNull(topics[row]).name(), row, openedPositions[row])
+        : offsetEpochs.continueEpochs(entry.epochs(), entry.position(), row);
+  }
+
+  public QueueAncestry getAncestry(int queueId) {
+    return ancestries.getEntry(queueId).ancestry();
+  }
+
+  /** Gives a queue that a move has just activated its ancestry and epochs from the source. */
+  public void importAncestry(int queueId, QueueAncestry ancestry, List<OffsetEpoch> epochs) {
+    if (findTopic(queueId) != null) {
+      ancestries.putEntry(
+          queueId, new QueueAncestries.Entry(ancestry, epochs, dispatcher.getCommandPosition()));
+      accountLayouts();
+    }
   }
 
   /** A command without a body excludes the group. */
@@ -596,6 +617,7 @@ public final class QueueTable implements BrokerComponent {
     capturedMetadataVersion = metadata.getVersion();
     indexStore.captureCheckpoint(builder);
     offsetEpochs.captureCheckpoint(builder);
+    ancestries.captureCheckpoint(builder);
     lineages.captureCheckpoint(builder);
     moves.captureCheckpoint(builder);
     builder.addSnapshotSection(SECTION, takeSnapshot());
@@ -706,6 +728,9 @@ public final class QueueTable implements BrokerComponent {
     long position = dispatcher.getCommandPosition();
     for (QueueSplit split : difference.splits()) {
       int parentId = split.parent().queueId();
+      QueueAncestries.Entry childAncestry =
+          ancestries.splitQueue(
+              split, indexStore.getEndOffset(parentId), listOffsetEpochs(parentId), position);
       QueueLayout inherited =
           indexStore.getEditor().splitQueue(parentId, getState(split.parent()), split.keptRange());
       lineages.addSplit(split, getOpenedPosition(parentId), position);
@@ -716,6 +741,7 @@ public final class QueueTable implements BrokerComponent {
               seals.releaseRow(QueueIds.getRow(child.queueId()));
               indexStore.getEditor().openChild(child.queueId(), inherited, child.hashRange());
               openRow(child.queueId(), topic, position);
+              ancestries.putEntry(child.queueId(), childAncestry);
               adoptLayout(child.queueId());
             });
       }
@@ -784,6 +810,7 @@ public final class QueueTable implements BrokerComponent {
     return LAYOUT_ELEMENT_BYTES
         * (indexStore.countLayoutElements()
             + lineages.getMemberCount()
+            + ancestries.getCount()
             + moves.getGivenUpQueues().getCount());
   }
 
@@ -808,7 +835,7 @@ public final class QueueTable implements BrokerComponent {
         }
       }
     }
-    if (!hasKeptRange && previous != null) {
+    if (!hasKeptRange && previous != null && context.log().getFormatVersion() < FormatVersion.V4) {
       endOffsetEpoch(previous);
     }
     if (!hasKeptRange && !ranges.isEmpty()) {
@@ -823,11 +850,17 @@ public final class QueueTable implements BrokerComponent {
             || context.log().getFormatVersion() < FormatVersion.V3);
   }
 
-  /** The next queues under the topic's name reuse the numbers of those that were just removed. */
+  /**
+   * The next queues under the topic's name reuse the numbers of those that were just removed. From
+   * format version 4, those may have been in any group.
+   */
   private void endOffsetEpoch(TopicMetadata topic) {
-    if (context.log().getFormatVersion() >= FormatVersion.V3
+    if (context.log().getFormatVersion() >= FormatVersion.V4) {
+      offsetEpochs.raiseBase(
+          topic.name(), RecordIds.computeClockId(dispatcher.getCommandTimestampMs()));
+    } else if (context.log().getFormatVersion() >= FormatVersion.V3
         && !topic.listRanges(context.groupId()).isEmpty()) {
-      offsetEpochs.raiseBase(topic.name());
+      offsetEpochs.raiseBase(topic.name(), 0);
     }
   }
 
@@ -876,6 +909,7 @@ public final class QueueTable implements BrokerComponent {
   }
 
   private void deleteQueue(int queueId) {
+    ancestries.removeQueue(queueId);
     int row = QueueIds.getRow(queueId);
     if (findTopic(queueId) != null) {
       context.memory().addBytes(MemoryUse.QUEUES, -MemoryUse.QUEUE_BYTES);

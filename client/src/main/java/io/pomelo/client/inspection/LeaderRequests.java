@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -336,5 +337,20 @@ public final class LeaderRequests {
       List<T> inputs, Function<T, CompletableFuture<?>> operation) {
     return mapEach(inputs, input -> operation.apply(input).thenApply(result -> true))
         .thenAccept(results -> {});
+  }
+
+  /** Applies {@code search} to one of {@code candidates} after another, until it has a result. */
+  public static <T, R> CompletableFuture<Optional<R>> findFirst(
+      List<T> candidates, Function<T, CompletableFuture<Optional<R>>> search) {
+    CompletableFuture<Optional<R>> result = CompletableFuture.completedFuture(Optional.empty());
+    for (T candidate : candidates) {
+      result =
+          result.thenCompose(
+              found ->
+                  found.isPresent()
+                      ? CompletableFuture.completedFuture(found)
+                      : search.apply(candidate));
+    }
+    return result;
   }
 }

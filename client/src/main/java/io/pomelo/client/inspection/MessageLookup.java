@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,27 +121,23 @@ final class MessageLookup {
                 : id.position(),
             isDelayed ? location.deliverAtMs() : 0,
             isDelayed ? location.deliverAtMs() + 1 : Long.MAX_VALUE);
-    return findFirst(
+    return LeaderRequests.findFirst(
         isDelayed ? List.of(Source.values()) : List.of(Source.TRANSACTIONS, Source.QUEUE),
         source -> readFirstMessage(groupId, source, location.queueId(), filter, Cursor.START));
   }
 
   private CompletableFuture<Optional<MessageDetails>> searchOwner(
       MessageLocation.HandedOver moved) {
-    long routingHash = KeyHash.getRoutingHash(moved.keyHash());
+
     List<QueueMetadata> queues =
         view.getMetadata().listTopics().stream()
             .filter(topic -> topic.topicId() == moved.topicId())
             .flatMap(topic -> topic.listQueues().stream())
-            .filter(
-                queue ->
-                    queue.index() == moved.queueIndex()
-                        || (moved.keyHash() != KeyHash.NO_KEY
-                            && queue.hashRange().contains(routingHash)))
+            .filter(moved::mayBeIn)
             .toList();
     MessageFilter filter =
         new MessageFilter(moved.topicId(), KeyHash.NO_KEY, MessageFilter.ANY, 0, Long.MAX_VALUE);
-    return findFirst(
+    return LeaderRequests.findFirst(
         queues,
         queue ->
             readFirstMessage(
@@ -153,21 +148,6 @@ final class MessageLookup {
                     new Cursor(moved.offset(), 0))
                 .thenApply(
                     found -> found.filter(message -> message.messageId().equals(id.toString()))));
-  }
-
-  private static <T> CompletableFuture<Optional<MessageDetails>> findFirst(
-      List<T> candidates, Function<T, CompletableFuture<Optional<MessageDetails>>> search) {
-    CompletableFuture<Optional<MessageDetails>> result =
-        CompletableFuture.completedFuture(Optional.empty());
-    for (T candidate : candidates) {
-      result =
-          result.thenCompose(
-              found ->
-                  found.isPresent()
-                      ? CompletableFuture.completedFuture(found)
-                      : search.apply(candidate));
-    }
-    return result;
   }
 
   private CompletableFuture<Optional<MessageDetails>> readFirstMessage(

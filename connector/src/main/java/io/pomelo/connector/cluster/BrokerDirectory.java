@@ -76,10 +76,6 @@ public final class BrokerDirectory {
                         List.copyOf(metadata.getGroups()), group -> loadSnapshot(group.groupId())));
   }
 
-  public static String formatBrokerName(int groupId) {
-    return "group-" + groupId;
-  }
-
   /**
    * Returns the group's addresses by broker id. The first is the leader's, if {@code client} can
    * reach it. The list is never empty, because a client that sees a broker without a master maps
@@ -264,6 +260,7 @@ public final class BrokerDirectory {
                       HostAddress.of(resolved),
                       gateway.getMonotonicNanos());
               snapshotsByGroup.put(groupId, snapshot);
+              gateway.setStoreHost(groupId, snapshot.storeHost());
               return snapshot;
             },
             gateway.getRuntime());

@@ -10,14 +10,12 @@ import io.pomelo.client.consumer.retry.FailureTopics;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.connector.message.HostAddress;
-import io.pomelo.connector.request.Failures;
-import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -41,12 +39,13 @@ public final class Gateway {
   private final int groupId;
   private final HostAddress storeHost;
   private final PeriodicTask metadataRefresh;
-  private final Map<String, LocalTopic> topicsByName = new HashMap<>();
+  private final QueueNames queues;
+  private final OwnerRequests owners = new OwnerRequests(this);
+  private final Map<Integer, HostAddress> storeHostsByGroupId = new HashMap<>();
   private final MedianWallClock clock;
   private final ClockPoller clockPoller;
   private final TopicNamespaces namespaces = new TopicNamespaces(this);
   private final OffsetBases offsetBases = new OffsetBases(this);
-  private long topicsVersion;
 
   /** {@code storeHost} is the address of this node's RocketMQ port. */
   public Gateway(
@@ -60,6 +59,7 @@ public final class Gateway {
     this.groupId = groupId;
     this.storeHost = storeHost;
     metadataCache = cluster.getMetadataCache();
+    queues = new QueueNames(metadataCache, groupId);
     clock = new MedianWallClock(cluster.getRuntime().getClock());
     clockPoller = new ClockPoller(this, clock);
     metadataRefresh =
@@ -71,8 +71,10 @@ public final class Gateway {
               clockPoller.startPoll();
               boolean isInUse = hasClients.getAsBoolean();
               // Otherwise the queues of deleted topics would stay until the next request.
-              if (!isInUse || topicsVersion != metadataCache.getMetadata().getVersion()) {
-                topicsByName.clear();
+              if (isInUse) {
+                queues.discardOutdatedEntries();
+              } else {
+                queues.discardEntries();
               }
               return isInUse;
             });
@@ -99,6 +101,19 @@ public final class Gateway {
     return namespaces;
   }
 
+  public QueueNames getQueues() {
+    return queues;
+  }
+
+  public OwnerRequests getOwners() {
+    return owners;
+  }
+
+  /** Returns the cached metadata. */
+  public ClusterMetadata getMetadata() {
+    return metadataCache.getMetadata();
+  }
+
   public OffsetBases getOffsetBases() {
     return offsetBases;
   }
@@ -113,6 +128,37 @@ public final class Gateway {
 
   public HostAddress getStoreHost() {
     return storeHost;
+  }
+
+  /**
+   * Returns a node that can look up the records of a group, as {@link BrokerDirectory} last found
+   * it.
+   */
+  public HostAddress getStoreHost(int storeGroupId) {
+    return storeGroupId == groupId
+        ? storeHost
+        : storeHostsByGroupId.getOrDefault(storeGroupId, HostAddress.UNKNOWN);
+  }
+
+  void setStoreHost(int storeGroupId, HostAddress host) {
+    storeHostsByGroupId.put(storeGroupId, host);
+  }
+
+  /** Returns the node from which to read the queues of a group: this one, or else its leader. */
+  public int selectReplicaNode(int ownerGroupId) {
+    return ownerGroupId == groupId ? nodeId : selectLeaderNode(ownerGroupId);
+  }
+
+  /** Returns another node while the leader is unknown, and this one for a removed group. */
+  int selectLeaderNode(int ownerGroupId) {
+    List<NodeMetadata> nodes = getMetadata().listGroupNodes(ownerGroupId);
+    if (nodes.isEmpty()) {
+      return nodeId;
+    }
+    int leaderId = cluster.getGroupLeader(ownerGroupId).getLeaderId();
+    return leaderId >= 0
+        ? leaderId
+        : nodes.get(getRuntime().getRandom().nextInt(nodes.size())).nodeId();
   }
 
   /** Returns the time of this broker group, which one wrong clock does not affect. */
@@ -166,25 +212,34 @@ public final class Gateway {
                 metadataCache.loadTopics(List.of(name), cluster.getRequestTimeout(), callback));
   }
 
-  /** Returns the topic's queues in this group, by number, or fails with TOPIC_NOT_FOUND. */
-  public CompletableFuture<List<LocalQueue>> loadQueues(String topic) {
-    return loadMetadataWithTopic(topic).thenApply(_ -> getTopic(topic).getQueues());
+  /**
+   * Returns the topic on {@code brokerName}, from the latest metadata if the cached one lacks queue
+   * {@code number}. A client can have a newer route than this node.
+   */
+  public CompletableFuture<LocalTopic> loadTopic(String name, String brokerName, long number) {
+    return loadMetadataWithTopic(name)
+        .thenCompose(
+            _ -> {
+              LocalTopic topic = queues.getTopic(name, brokerName);
+              return number < topic.getNumberCount()
+                  ? CompletableFuture.completedFuture(topic)
+                  : loadLatestMetadata().thenApply(_ -> queues.getTopic(name, brokerName));
+            });
   }
 
   /**
-   * Applies {@code operation} to the queue with {@code number} and to its {@linkplain OffsetBases
+   * Applies {@code operation} to the queue with {@code name} and to its {@linkplain OffsetBases
    * base}, or returns {@code resultIfRemoved}. The leader may have removed a sealed queue that this
    * node's metadata still lists.
    */
   public <T> CompletableFuture<T> applyToQueue(
-      String topic,
-      long number,
+      MessageQueue name,
       BiFunction<LocalQueue, Long, CompletableFuture<T>> operation,
       T resultIfRemoved) {
-    return loadMetadataWithTopic(topic)
+    return loadTopic(name.topic(), name.brokerName(), name.queueId())
         .thenCompose(
-            _ -> {
-              LocalQueue queue = getTopic(topic).findQueue(number);
+            topic -> {
+              LocalQueue queue = topic.findQueue(name.queueId());
               return queue == null
                   ? CompletableFuture.completedFuture(resultIfRemoved)
                   : offsetBases
@@ -192,24 +247,10 @@ public final class Gateway {
                       .thenCompose(base -> operation.apply(queue, base))
                       .exceptionallyCompose(
                           failure ->
-                              queue.metadata().isSealed()
-                                      && Failures.unwrapFailure(failure)
-                                          instanceof PomeloException e
-                                      && e.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND
+                              queue.metadata().isSealed() && OwnerRequests.isMissingQueue(failure)
                                   ? CompletableFuture.completedFuture(resultIfRemoved)
                                   : CompletableFuture.failedFuture(failure));
             });
-  }
-
-  /** Returns a topic of the cached metadata, or throws TOPIC_NOT_FOUND. */
-  public LocalTopic getTopic(String name) {
-    ClusterMetadata metadata = metadataCache.getMetadata();
-    if (topicsVersion != metadata.getVersion()) {
-      topicsVersion = metadata.getVersion();
-      topicsByName.clear();
-    }
-    return topicsByName.computeIfAbsent(
-        name, _ -> new LocalTopic(metadata.getTopic(name), groupId));
   }
 
   /** Creates a topic with {@code queuesPerGroup} queues in each broker group, unless it exists. */
@@ -221,10 +262,7 @@ public final class Gateway {
                     cluster,
                     name,
                     Math.clamp(
-                        queuesPerGroup
-                            * metadata.getGroups().stream()
-                                .filter(group -> group.hashRange() != null)
-                                .count(),
+                        queuesPerGroup * (long) BrokerNames.listPlacementGroupIds(metadata).size(),
                         1,
                         Integer.MAX_VALUE)));
   }
@@ -267,9 +305,13 @@ public final class Gateway {
 
   /** Returns the offsets of the queue and of a group in it, as a majority confirms them now. */
   public CompletableFuture<GetOffsetsResponse> readOffsets(LocalQueue queue, String consumerGroup) {
-    int queueGroupId = queue.metadata().groupId();
+    return owners.callOwner(queue, current -> requestOffsets(current, consumerGroup));
+  }
+
+  /** Like {@link #readOffsets}, but fails with TOPIC_NOT_FOUND if {@code queue} has moved. */
+  CompletableFuture<GetOffsetsResponse> requestOffsets(LocalQueue queue, String consumerGroup) {
     return callLeader(
-            queueGroupId,
+            queue.getGroupId(),
             new Call<>(
                 FrameType.GET_OFFSETS,
                 new GetOffsetsRequest(
@@ -277,9 +319,7 @@ public final class Gateway {
                 GetOffsetsResponse::decode))
         .thenApply(
             response -> {
-              if (queueGroupId == groupId) {
-                offsetBases.recordResponse(queue, response);
-              }
+              offsetBases.recordResponse(queue, response);
               return response;
             });
   }

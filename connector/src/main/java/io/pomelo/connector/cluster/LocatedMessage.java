@@ -7,28 +7,42 @@ import io.pomelo.connector.message.RocketMqMessage;
 import io.pomelo.connector.message.StoreLocation;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.consumer.DeliveryEntries;
+import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
 
-/** A message that was read from this node's broker group. */
+/** A message that was read from {@code queue}. */
 public record LocatedMessage(
     RocketMqMessage message,
     StoreLocation location,
     long keyHash,
     boolean isTimer,
-    MessageId messageId) {
+    MessageId messageId,
+    LocalQueue queue) {
   /** Converts the record at {@code index}, which belongs to {@code queue}. */
   public static LocatedMessage fromRecord(
       Gateway gateway, LocalQueue queue, ByteBuf buffer, int index, long offset, long position) {
-    MessageId messageId = gateway.getMessageId(position).toOriginalId(buffer, index);
+    MessageId messageId =
+        gateway.getMessageId(queue.getGroupId(), position).toOriginalId(buffer, index);
+    // A moved queue's history has its original position until it is copied.
+    int storeGroupId = messageId.position() == position ? messageId.groupId() : queue.getGroupId();
+    long dueAtMs = MessageRecord.getDeliverAtMs(buffer, index);
     return new LocatedMessage(
         RocketMqMessage.fromRecord(
             buffer, index, messageId, TopicNames.isRetryTopic(queue.topic().name())),
-        queue.locateRecord(buffer, index, offset, position, gateway.getStoreHost()),
+        new StoreLocation(
+            queue.topic().name(),
+            queue.topic().topicId(),
+            queue.getNumber(),
+            offset,
+            position,
+            gateway.getStoreHost(storeGroupId),
+            dueAtMs > 0 ? dueAtMs : MessageFilter.getTimeMs(buffer, index)),
         MessageRecord.getKeyHash(buffer, index),
-        MessageRecord.getDeliverAtMs(buffer, index) != MessageRecord.NOT_DELAYED,
-        messageId);
+        dueAtMs != MessageRecord.NOT_DELAYED,
+        messageId,
+        queue);
   }
 
   /** Converts the current record of {@code entries}, which iterates over {@code buffer}. */

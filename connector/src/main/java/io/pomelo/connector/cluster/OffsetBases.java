@@ -14,20 +14,30 @@ import java.util.concurrent.CompletableFuture;
  * Remoting requests and added to those of responses. All other offsets are the broker's.
  */
 public final class OffsetBases {
-  /** Covers the entries of split topics, and those of deleted ones until the cache is cleared. */
+  /** Covers the entries of deleted topics until the cache is cleared. */
   private static final int MAX_ENTRIES_PER_TOPIC = 16;
 
-  /** Identifies queues of one topic, whose base only a restore can change. */
-  private record Key(int topicId, long openedVersion) {
+  /** Covers the ranges that splits have opened. */
+  private static final int MAX_SPLIT_ENTRIES = 1 << 16;
+
+  /** Identifies a range of queues, which have one base. Only a restore can change it. */
+  private record Key(int topicId, int firstIndex) {
     Key(LocalQueue queue) {
-      this(queue.topic().topicId(), queue.metadata().openedVersion());
+      this(
+          queue.topic().topicId(),
+          queue.metadata().isSealed()
+              ? queue.metadata().index()
+              : queue
+                  .topic()
+                  .routeKey(queue.metadata().hashRange().start() << Integer.SIZE)
+                  .firstIndex());
     }
   }
 
   private final Gateway gateway;
   private final Map<Key, Long> basesByKey = new HashMap<>();
   private final Map<Key, List<CompletableFuture<Long>>> waitersByKey = new HashMap<>();
-  private long restoreGeneration;
+  private final Map<Integer, Long> restoreGenerationsByGroupId = new HashMap<>();
 
   OffsetBases(Gateway gateway) {
     this.gateway = gateway;
@@ -59,10 +69,12 @@ public final class OffsetBases {
   }
 
   void recordResponse(LocalQueue queue, GetOffsetsResponse response) {
-    int topicCount = gateway.getCluster().getMetadataCache().getMetadata().getTopicCount();
-    if (response.restoreGeneration() != restoreGeneration
-        || basesByKey.size() > MAX_ENTRIES_PER_TOPIC * (topicCount + 1L)) {
-      restoreGeneration = response.restoreGeneration();
+    Long generation =
+        restoreGenerationsByGroupId.put(queue.getGroupId(), response.restoreGeneration());
+    if (Objects.requireNonNullElse(generation, 0L) != response.restoreGeneration()
+        || basesByKey.size()
+            > MAX_SPLIT_ENTRIES
+                + (long) MAX_ENTRIES_PER_TOPIC * gateway.getMetadata().getTopicCount()) {
       basesByKey.clear();
     }
     basesByKey.put(new Key(queue), response.getOffsetBase());

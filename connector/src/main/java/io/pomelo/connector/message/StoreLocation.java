@@ -3,7 +3,7 @@ package io.pomelo.connector.message;
 /**
  * Where and when a message was stored, in RocketMQ's terms.
  *
- * @param queueNumber the queue's number in its topic and broker group
+ * @param queueNumber the queue's number in its topic and broker
  * @param position the log position, which clients know as the commit log offset
  */
 public record StoreLocation(

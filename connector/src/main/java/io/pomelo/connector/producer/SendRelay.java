@@ -6,7 +6,7 @@ import io.pomelo.client.SendResult;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.producer.StoredMessage;
-import io.pomelo.connector.cluster.BrokerDirectory;
+import io.pomelo.connector.cluster.BrokerNames;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.request.Failures;
 import io.pomelo.connector.request.RefusalException;
@@ -210,7 +210,7 @@ public final class SendRelay {
     AttemptIdentity identity = stored.isTracked() ? message.attempt().identity() : null;
     return new RecallHandle(
         message.message().getTopic(),
-        BrokerDirectory.formatBrokerName(gateway.getGroupId()),
+        BrokerNames.formatName(gateway.getGroupId()),
         timerHandle,
         message.uniqueKey(),
         identity == null

@@ -18,13 +18,15 @@ import java.util.List;
  * @param sources the source of the commit with the same index; empty from release 0.2.0 and earlier
  * @param unverifiedIndexes the commits that a client has sent by itself, so that their offsets may
  *     predate a reset; ignored below format version 3
+ * @param inheritedCommits applied before {@code commits}; ignored below format version 4
  */
 public record CommitOffsetsRequest(
     String consumerGroup,
     long requiredMetadataVersion,
     List<OffsetCommit> commits,
     List<CommitSource> sources,
-    List<Integer> unverifiedIndexes)
+    List<Integer> unverifiedIndexes,
+    List<InheritedCommit> inheritedCommits)
     implements Encodable {
   public static final int MAX_COMMITS = 2048;
 
@@ -71,13 +73,41 @@ public record CommitOffsetsRequest(
     }
   }
 
+  /**
+   * States that a client has handled a queue's messages from {@code startOffset} to {@code
+   * endOffset}, which it read from an ancestor before a split. It counts only if the watermark has
+   * reached {@code startOffset}.
+   *
+   * @param isFinal whether the client has no further message of the queue, so that it may be locked
+   */
+  public record InheritedCommit(
+      int queueId, long startOffset, long endOffset, boolean isFinal, CommitSource source)
+      implements Encodable {
+    static InheritedCommit decode(ByteBuf buffer) {
+      return new InheritedCommit(
+          Wire.readVarInt(buffer),
+          QueueProgress.readOffset(buffer),
+          QueueProgress.readOffset(buffer),
+          buffer.readBoolean(),
+          CommitSource.decode(buffer));
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      Wire.writeVarInt(target, queueId);
+      Wire.writeVarLong(target, startOffset);
+      Wire.writeVarLong(target, endOffset);
+      source.encode(target.writeBoolean(isFinal));
+    }
+  }
+
   public CommitOffsetsRequest {
     Limits.checkName("consumer group", consumerGroup);
   }
 
   public CommitOffsetsRequest(
       String consumerGroup, long requiredMetadataVersion, List<OffsetCommit> commits) {
-    this(consumerGroup, requiredMetadataVersion, commits, List.of(), List.of());
+    this(consumerGroup, requiredMetadataVersion, commits, List.of(), List.of(), List.of());
   }
 
   public static CommitOffsetsRequest decode(ByteBuf source) {
@@ -86,7 +116,10 @@ public record CommitOffsetsRequest(
         source.readLong(),
         Wire.readList(source, MAX_COMMITS, OffsetCommit::decode),
         source.isReadable() ? Wire.readList(source, MAX_COMMITS, CommitSource::decode) : List.of(),
-        source.isReadable() ? Wire.readList(source, MAX_COMMITS, Wire::readVarInt) : List.of());
+        source.isReadable() ? Wire.readList(source, MAX_COMMITS, Wire::readVarInt) : List.of(),
+        source.isReadable()
+            ? Wire.readList(source, MAX_COMMITS, InheritedCommit::decode)
+            : List.of());
   }
 
   @Override
@@ -95,5 +128,8 @@ public record CommitOffsetsRequest(
     Wire.writeList(target.writeLong(requiredMetadataVersion), commits);
     Wire.writeList(target, sources);
     Wire.writeList(target, unverifiedIndexes, Wire::writeVarInt);
+    if (!inheritedCommits.isEmpty()) {
+      Wire.writeList(target, inheritedCommits);
+    }
   }
 }

@@ -3,7 +3,9 @@ package io.pomelo.protocol.consumer;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.HashRange;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The response to a {@link GetOffsetsRequest}.
@@ -18,6 +20,8 @@ import java.util.List;
  * @param epochs oldest first; empty from release 0.2.0 and earlier
  * @param progress the acknowledged offsets; none without a subscription or below format version 3
  * @param isLocked whether the queue has a lock that has not expired
+ * @param hashRange the range to which the other fields apply; null below format version 4
+ * @param ancestry encoded only with {@code hashRange}
  */
 public record GetOffsetsResponse(
     QueueDescription offsets,
@@ -28,10 +32,16 @@ public record GetOffsetsResponse(
     boolean awaitsHandover,
     List<OffsetEpoch> epochs,
     QueueProgress progress,
-    boolean isLocked)
+    boolean isLocked,
+    @Nullable HashRange hashRange,
+    QueueAncestry ancestry)
     implements Encodable {
   /** Further below a base, an offset may belong to a lost history that had a restore of its own. */
   private static final long MAX_GAP_SIZE = 10_000_000;
+
+  public GetOffsetsResponse {
+    ancestry = hashRange == null ? QueueAncestry.NONE : ancestry;
+  }
 
   public static GetOffsetsResponse decode(ByteBuf source) {
     return new GetOffsetsResponse(
@@ -43,7 +53,9 @@ public record GetOffsetsResponse(
         source.isReadable() && source.readBoolean(),
         source.isReadable() ? Wire.readList(source, OffsetEpoch::decode) : List.of(),
         source.isReadable() ? QueueProgress.decode(source) : new QueueProgress(0, List.of()),
-        source.isReadable() && source.readBoolean());
+        source.isReadable() && source.readBoolean(),
+        source.isReadable() ? HashRange.decode(source) : null,
+        source.isReadable() ? QueueAncestry.decode(source) : QueueAncestry.NONE);
   }
 
   public long getOffsetBase() {
@@ -83,5 +95,9 @@ public record GetOffsetsResponse(
     Wire.writeList(target, epochs);
     progress.encode(target);
     target.writeBoolean(isLocked);
+    if (hashRange != null) {
+      hashRange.encode(target);
+      ancestry.encode(target);
+    }
   }
 }

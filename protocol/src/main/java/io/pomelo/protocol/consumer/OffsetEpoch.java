@@ -12,7 +12,7 @@ import io.pomelo.protocol.Wire;
  * @param firstOffset the queue's end when the epoch began, without a base
  */
 public record OffsetEpoch(long base, long firstOffset) implements Encodable {
-  static OffsetEpoch decode(ByteBuf source) {
+  public static OffsetEpoch decode(ByteBuf source) {
     return new OffsetEpoch(Wire.readVarLong(source), Wire.readVarLong(source));
   }
 

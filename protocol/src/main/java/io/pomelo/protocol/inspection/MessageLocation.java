@@ -2,6 +2,8 @@ package io.pomelo.protocol.inspection;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.metadata.QueueMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +26,14 @@ public record MessageLocation(int queueId, long deliverAtMs, @Nullable Move move
    * The group has handed the message over. It has its offset in the queue with the number {@code
    * queueIndex} or, after a split of that one, in the queue of its key.
    */
-  public record HandedOver(int topicId, int queueIndex, long keyHash, long offset)
-      implements Move {}
+  public record HandedOver(int topicId, int queueIndex, long keyHash, long offset) implements Move {
+    /** Returns whether {@code queue}, which is one of the topic's, may have the message. */
+    public boolean mayBeIn(QueueMetadata queue) {
+      return queue.index() == queueIndex
+          || (keyHash != KeyHash.NO_KEY
+              && queue.hashRange().contains(KeyHash.getRoutingHash(keyHash)));
+    }
+  }
 
   public MessageLocation(int queueId, long deliverAtMs) {
     this(queueId, deliverAtMs, null);

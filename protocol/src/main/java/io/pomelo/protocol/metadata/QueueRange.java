@@ -101,6 +101,11 @@ public record QueueRange(
         homeGroupId);
   }
 
+  /** Returns a new list of the range's queues. */
+  public List<QueueMetadata> listQueues() {
+    return IntStream.range(0, queueCount).mapToObj(this::getQueue).toList();
+  }
+
   /** Adds the queues that own any of {@code hashes} to {@code target}. */
   void collectQueues(HashRange hashes, List<QueueMetadata> target) {
     HashRange overlap = hashRange.findOverlap(hashes);

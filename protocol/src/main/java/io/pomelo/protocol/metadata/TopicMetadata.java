@@ -157,6 +157,11 @@ public record TopicMetadata(
     return expandRanges(listRanges(groupId), HashRange.ALL);
   }
 
+  /** Returns a new list of the open queues that own any of {@code hashes}, by index. */
+  public List<QueueMetadata> listOpenQueues(HashRange hashes) {
+    return expandRanges(queueRanges, hashes);
+  }
+
   /** Returns the open or sealed queue with these ids, or null if it is not one of this topic. */
   public @Nullable QueueMetadata findQueue(int groupId, int queueId) {
     for (List<QueueRange> ranges : List.of(queueRanges, sealedRanges)) {

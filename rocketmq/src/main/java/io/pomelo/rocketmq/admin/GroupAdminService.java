@@ -29,11 +29,11 @@ import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SessionRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +53,7 @@ public final class GroupAdminService {
   private record OffsetWrapper(
       long brokerOffset, long consumerOffset, long pullOffset, long lastTimestamp) {}
 
-  private record GroupTopic(String group, TopicMetadata topic) {}
+  private record GroupTopic(String group, TopicMetadata topic, int brokerGroupId) {}
 
   private final Gateway gateway;
   private final SessionRegistry sessions;
@@ -147,7 +147,7 @@ public final class GroupAdminService {
                     subscription -> {
                       SubscriptionId id = new SubscriptionId(group, subscription.topic().topicId());
                       return requests.sendFenced(
-                          gateway.getGroupId(), id, FrameType.DELETE_SUBSCRIPTION, id);
+                          subscription.brokerGroupId(), id, FrameType.DELETE_SUBSCRIPTION, id);
                     }))
         .thenCompose(_ -> TopicAdminService.deleteTopic(gateway, TopicNames.getRetryTopic(group)));
   }
@@ -202,6 +202,7 @@ public final class GroupAdminService {
                         subscriptions.stream()
                             .filter(subscription -> subscription.topic().name().equals(topic))
                             .map(GroupTopic::group)
+                            .distinct()
                             .toList())));
   }
 
@@ -211,11 +212,15 @@ public final class GroupAdminService {
         .thenCompose(_ -> listSubscriptions(group))
         .thenApply(
             subscriptions ->
-                subscriptions.stream().map(subscription -> subscription.topic().name()).toList());
+                subscriptions.stream()
+                    .map(subscription -> subscription.topic().name())
+                    .distinct()
+                    .toList());
   }
 
   /**
-   * Returns the subscriptions in this broker group: those of {@code group}, or all if it is empty.
+   * Returns the subscriptions in the groups that own the queues of this node's brokers: those of
+   * {@code group}, or all if it is empty.
    */
   private CompletableFuture<List<GroupTopic>> listSubscriptions(String group) {
     return gateway
@@ -225,18 +230,23 @@ public final class GroupAdminService {
               Map<Integer, TopicMetadata> topicsById =
                   metadata.listTopics().stream()
                       .collect(Collectors.toMap(TopicMetadata::topicId, Function.identity()));
-              return readStatuses(gateway.getGroupId(), group)
-                  .thenApply(
-                      statuses ->
-                          statuses.stream()
-                              .flatMap(
-                                  status ->
-                                      Optional.ofNullable(topicsById.get(status.topicId()))
-                                          .map(
-                                              topic ->
-                                                  new GroupTopic(status.consumerGroup(), topic))
-                                          .stream())
-                              .toList());
+              return LeaderRequests.flatMapEach(
+                  gateway.getQueues().getOwnerGroupIds(),
+                  groupId ->
+                      readStatuses(groupId, group)
+                          .thenApply(
+                              statuses ->
+                                  statuses.stream()
+                                      .flatMap(
+                                          status ->
+                                              Stream.ofNullable(topicsById.get(status.topicId()))
+                                                  .map(
+                                                      topic ->
+                                                          new GroupTopic(
+                                                              status.consumerGroup(),
+                                                              topic,
+                                                              groupId)))
+                                      .toList()));
             });
   }
 
@@ -285,7 +295,14 @@ public final class GroupAdminService {
                   queueNumber < 0
                       ? rows
                       : rows.stream()
-                          .filter(row -> row.queue().getNumber() == queueNumber)
+                          .filter(
+                              row ->
+                                  row.queue().getNumber() == queueNumber
+                                      && row.queue().getHomeGroupId()
+                                          == gateway
+                                              .getQueues()
+                                              .getTopic(request.getTopic(), request.getBrokerName())
+                                              .getHomeGroupId())
                           .toList();
               if (queueNumber >= 0 && selected.isEmpty()) {
                 throw new RemotingException(
@@ -295,84 +312,21 @@ public final class GroupAdminService {
               }
               return selected.isEmpty()
                   ? CompletableFuture.completedFuture(RemotingResponse.ofOffsetTable(Map.of()))
-                  : applyOrRepeatReset(request, selected);
+                  : resetRows(request, selected);
             });
   }
 
-  /** Plans the reset again if a split or a move has removed one of the topic's queues meanwhile. */
-  private CompletableFuture<RemotingResponse> applyOrRepeatReset(
-      RemotingRequest request, List<Row> localRows) {
-    TopicMetadata topic = localRows.getFirst().queue().topic();
-    return readRemoteRows(request, topic)
-        .thenCompose(
-            remoteRows ->
-                LeaderRequests.mapEach(
-                    Stream.concat(localRows.stream(), remoteRows.stream()).toList(),
-                    row ->
-                        computeResetOffset(request, row)
-                            .thenApply(offset -> Map.entry(row, offset))))
-        .thenCompose(targets -> applyReset(request.getGroup(), topic, targets))
-        .exceptionallyCompose(
-            failure ->
-                hasRemovedQueue(topic)
-                    .thenCompose(
-                        isOutdated ->
-                            isOutdated
-                                ? resetOffsets(request)
-                                : CompletableFuture.failedFuture(failure)));
-  }
-
-  private CompletableFuture<Boolean> hasRemovedQueue(TopicMetadata topic) {
-    return gateway
-        .loadLatestMetadata()
-        .thenApply(metadata -> metadata.getTopic(topic.name()))
-        .thenApply(
-            current ->
-                topic.listQueues().stream()
-                    .anyMatch(queue -> current.findQueue(queue.groupId(), queue.queueId()) == null))
-        .exceptionally(_ -> false);
-  }
-
-  /**
-   * Returns the other broker groups' queues that a reset by time must include. A tool asks the
-   * groups in any order and at any pace, so if keys have moved between them, each request resets
-   * the whole topic.
-   */
-  private CompletableFuture<List<Row>> readRemoteRows(
-      RemotingRequest request, TopicMetadata topic) {
-    if (request.getInt("queueId", -1) >= 0
-        || request.getLong("offset", UNSPECIFIED) != UNSPECIFIED
-        || !hasMovedKeys(topic)) {
-      return CompletableFuture.completedFuture(List.of());
-    }
-    return LeaderRequests.flatMapEach(
-        topic.listGroupIds().stream().filter(groupId -> groupId != gateway.getGroupId()).toList(),
-        groupId ->
-            requests
-                .describeQueues(groupId, topic, request.getGroup())
-                .thenApply(
-                    descriptions ->
-                        descriptions.stream()
-                            .flatMap(
-                                offsets ->
-                                    Optional.ofNullable(topic.findQueue(groupId, offsets.queueId()))
-                                        .stream()
-                                        .map(queue -> new LocalQueue(topic, queue))
-                                        .map(
-                                            queue ->
-                                                new Row(queue, /* offsetBase= */ 0, offsets, 0)))
-                            .toList()));
-  }
-
-  private static boolean hasMovedKeys(TopicMetadata topic) {
-    return topic.sealedRanges().stream()
-        .anyMatch(
-            range ->
-                topic.listAllRanges().stream()
-                    .anyMatch(
-                        other ->
-                            other.groupId() != range.groupId()
-                                && other.hashRange().findOverlap(range.hashRange()) != null));
+  private CompletableFuture<RemotingResponse> resetRows(RemotingRequest request, List<Row> rows) {
+    // Splits after this layout get the offsets of their parents.
+    TopicMetadata topic =
+        rows.stream()
+            .map(row -> row.queue().topic())
+            .min(Comparator.comparingLong(TopicMetadata::layoutVersion))
+            .orElseThrow();
+    return LeaderRequests.mapEach(
+            rows,
+            row -> computeResetOffset(request, row).thenApply(offset -> Map.entry(row, offset)))
+        .thenCompose(targets -> applyReset(request.getGroup(), topic, targets));
   }
 
   /**
@@ -431,10 +385,8 @@ public final class GroupAdminService {
       QueueMetadata queue = row.queue().metadata();
       resets.add(
           new QueueReset(queue.index(), getConsumerOffset(row.offsets()), target.getValue()));
-      if (queue.groupId() == gateway.getGroupId()) {
-        offsets.put(row.queue(), target.getValue());
-        clientOffsets.put(row.queue().toMessageQueue(), row.offsetBase() + target.getValue());
-      }
+      offsets.put(row.queue(), target.getValue());
+      clientOffsets.put(row.queue().toMessageQueue(), row.offsetBase() + target.getValue());
     }
     RemotingResponse response = RemotingResponse.ofOffsetTable(clientOffsets);
     ResetPlan plan = new ResetPlan(group, topic, resets);

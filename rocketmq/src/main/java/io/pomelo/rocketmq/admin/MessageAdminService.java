@@ -28,6 +28,7 @@ public final class MessageAdminService {
         RequestCode.VIEW_MESSAGE_BY_ID,
         request ->
             reader
+                .getLookups()
                 .readMessage(request.getLong("offset"))
                 .thenApply(message -> message.checkReadableBy(request.getPrincipal()))
                 .thenCompose(this::createResponse));
@@ -40,10 +41,9 @@ public final class MessageAdminService {
   }
 
   private CompletableFuture<RemotingResponse> createResponse(LocatedMessage message) {
-    // All of a topic's queues in a broker group have one base.
     return gateway
-        .loadQueues(message.location().topic())
-        .thenCompose(queues -> gateway.getOffsetBases().loadBase(queues.getLast()))
+        .getOffsetBases()
+        .loadBase(message.queue())
         .thenApply(
             base ->
                 new RemotingResponse(

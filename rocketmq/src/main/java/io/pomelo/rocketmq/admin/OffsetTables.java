@@ -4,6 +4,7 @@ import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.connector.cluster.MessageReader;
+import io.pomelo.connector.cluster.OwnerRequests.Routed;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import java.util.ArrayList;
@@ -37,7 +38,8 @@ final class OffsetTables {
   }
 
   /**
-   * Returns a row without a time for each of the topic's queues here. {@code group} may be empty.
+   * Returns a row without a time for each of the topic's queues on this node's brokers. {@code
+   * group} may be empty.
    */
   CompletableFuture<List<Row>> readRows(String topic, String group) {
     return readRows(topic, group, /* needsExactStart= */ false);
@@ -50,32 +52,50 @@ final class OffsetTables {
 
   private CompletableFuture<List<Row>> readRows(
       String topic, String group, boolean needsExactStart) {
+    List<Row> rows = new ArrayList<>();
     return gateway
-        .loadQueues(topic)
+        .loadMetadataWithTopic(topic)
         .thenCompose(
-            queues -> {
-              if (queues.isEmpty()) {
-                return CompletableFuture.completedFuture(List.of());
-              }
-              Map<Integer, LocalQueue> queuesById =
-                  queues.stream()
-                      .collect(Collectors.toMap(LocalQueue::getQueueId, Function.identity()));
-              return requests
-                  .describeQueues(
-                      gateway.getGroupId(), queues.getFirst().topic(), group, needsExactStart)
-                  .thenCombine(
-                      gateway.getOffsetBases().loadBase(queues.getLast()),
-                      (descriptions, base) -> {
-                        List<Row> rows = new ArrayList<>();
-                        for (QueueDescription offsets : descriptions) {
-                          LocalQueue queue = queuesById.get(offsets.queueId());
-                          if (queue != null) {
-                            rows.add(new Row(queue, base, offsets, 0));
-                          }
-                        }
-                        return rows;
+            _ ->
+                gateway
+                    .getOwners()
+                    .sendToOwners(
+                        gateway.getQueues().listServedTopics(topic).stream()
+                            .flatMap(served -> served.getQueues().stream())
+                            .toList(),
+                        Function.identity(),
+                        (groupId, batch) ->
+                            requests
+                                .describeQueues(
+                                    groupId,
+                                    batch.getFirst().queue().topic(),
+                                    group,
+                                    needsExactStart)
+                                .thenCompose(descriptions -> addRows(rows, batch, descriptions))))
+        .thenApply(_ -> rows);
+  }
+
+  /** Returns the elements of {@code batch} that {@code descriptions} lack. */
+  private CompletableFuture<List<Routed<LocalQueue>>> addRows(
+      List<Row> rows, List<Routed<LocalQueue>> batch, List<QueueDescription> descriptions) {
+    Map<Integer, QueueDescription> descriptionsById =
+        descriptions.stream()
+            .collect(Collectors.toMap(QueueDescription::queueId, Function.identity()));
+    return LeaderRequests.flatMapEach(
+        batch,
+        routed -> {
+          QueueDescription offsets = descriptionsById.get(routed.queue().getQueueId());
+          return offsets == null
+              ? CompletableFuture.completedFuture(List.of(routed))
+              : gateway
+                  .getOffsetBases()
+                  .loadBase(routed.queue())
+                  .thenApply(
+                      base -> {
+                        rows.add(new Row(routed.queue(), base, offsets, 0));
+                        return List.of();
                       });
-            });
+        });
   }
 
   /**

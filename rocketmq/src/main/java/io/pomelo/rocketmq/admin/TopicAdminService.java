@@ -1,10 +1,13 @@
 package io.pomelo.rocketmq.admin;
 
 import io.pomelo.client.admin.ClusterAdminClient;
+import io.pomelo.connector.cluster.BrokerNames;
 import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocalTopic;
 import io.pomelo.connector.cluster.MessageReader;
 import io.pomelo.connector.settings.TopicMessageTypes;
 import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.rocketmq.cluster.RouteService;
 import io.pomelo.rocketmq.remoting.RemotingException;
@@ -103,8 +106,8 @@ public final class TopicAdminService {
         .thenCompose(_ -> gateway.createMissingTopic(name, queueCount))
         .thenCompose(
             _ -> {
-              int existingCount = gateway.getTopic(name).getOpenQueueCount();
-              if (existingCount != queueCount) {
+              int existingCount = countQueues(name);
+              if (existingCount != queueCount && !hasCountOfCreation(name, queueCount)) {
                 throw new RemotingException(
                     ResponseCode.ILLEGAL_OPERATION,
                     "topic '%s' exists with %d queues on this broker, not %d; a new count would move the keys of queue selectors, so only 'pomelo topic alter' changes it"
@@ -112,6 +115,22 @@ public final class TopicAdminService {
               }
               return storeAttributes(gateway, name, attributes);
             });
+  }
+
+  private int countQueues(String name) {
+    return gateway.getQueues().listServedTopics(name).stream()
+        .mapToInt(LocalTopic::getOpenQueueCount)
+        .sum();
+  }
+
+  /** Groups that own several shards, or unequal ones, get unequal parts of a new topic's queues. */
+  private boolean hasCountOfCreation(String name, int queuesPerBroker) {
+    ClusterMetadata metadata = gateway.getMetadata();
+    int groupCount = BrokerNames.listPlacementGroupIds(metadata).size();
+    long excessCount =
+        metadata.getTopic(name).getQueueCount() - (long) queuesPerBroker * groupCount;
+    return excessCount >= 0
+        && excessCount <= metadata.getShards().listColocatedShards().size() - groupCount;
   }
 
   private CompletableFuture<RemotingResponse> confirmDeletion(RemotingRequest request) {
@@ -156,7 +175,7 @@ public final class TopicAdminService {
   }
 
   private TopicDescription describeTopic(String name) {
-    int queueCount = gateway.getTopic(name).getOpenQueueCount();
+    int queueCount = countQueues(name);
     return new TopicDescription(
         name,
         queueCount,

@@ -1,6 +1,8 @@
 package io.pomelo.rocketmq.cluster;
 
+import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.connector.cluster.BrokerDirectory;
+import io.pomelo.connector.cluster.BrokerNames;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.RetryTopicWait;
 import io.pomelo.protocol.TopicNames;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -104,8 +107,8 @@ public final class RouteService {
           Map<Integer, Integer> writableCounts = new TreeMap<>();
           for (QueueRange range : metadata.getTopic(topic).listAllRanges()) {
             int endNumber = range.firstOrdinal() + range.queueCount();
-            queueCounts.merge(range.groupId(), endNumber, Math::max);
-            writableCounts.merge(range.groupId(), range.isSealed() ? 0 : endNumber, Math::max);
+            queueCounts.merge(range.homeGroupId(), endNumber, Math::max);
+            writableCounts.merge(range.homeGroupId(), range.isSealed() ? 0 : endNumber, Math::max);
           }
           return createRoute(queueCounts, writableCounts, client)
               .thenApply(
@@ -118,9 +121,8 @@ public final class RouteService {
 
   private static Map<Integer, Integer> assignQueueCount(ClusterMetadata metadata, int queueCount) {
     Map<Integer, Integer> queueCountsByGroup = new TreeMap<>();
-    metadata.getGroups().stream()
-        .filter(group -> group.hashRange() != null)
-        .forEach(group -> queueCountsByGroup.put(group.groupId(), queueCount));
+    BrokerNames.listPlacementGroupIds(metadata)
+        .forEach(groupId -> queueCountsByGroup.put(groupId, queueCount));
     return queueCountsByGroup;
   }
 
@@ -134,12 +136,12 @@ public final class RouteService {
           int writableCount = writableCountsByGroup.getOrDefault(groupId, 0);
           queues.add(
               new QueueData(
-                  BrokerDirectory.formatBrokerName(groupId),
+                  BrokerNames.formatName(groupId),
                   count,
                   writableCount,
                   writableCount > 0 ? READ_WRITE_PERMISSION : READ_PERMISSION));
         });
-    return loadBrokers(queueCountsByGroup.keySet(), id -> brokers.loadRouteAddresses(id, client))
+    return loadBrokers(queueCountsByGroup.keySet(), id -> loadRouteAddresses(id, client))
         .thenApply(
             brokerList ->
                 RemotingResponse.ofJson(
@@ -159,7 +161,10 @@ public final class RouteService {
             metadata ->
                 loadBrokers(
                     assignQueueCount(metadata, 0).keySet(),
-                    id -> brokers.loadAddresses(id, client)))
+                    id ->
+                        brokers
+                            .loadAddresses(id, client)
+                            .thenApply(addresses -> assignIds(addresses, 0))))
         .thenApply(
             brokerList -> {
               Map<String, BrokerData> brokersByName =
@@ -196,7 +201,8 @@ public final class RouteService {
   }
 
   private static CompletableFuture<List<BrokerData>> loadBrokers(
-      Collection<Integer> groupIds, IntFunction<CompletableFuture<List<String>>> addressLoader) {
+      Collection<Integer> groupIds,
+      IntFunction<CompletableFuture<Map<Integer, String>>> addressLoader) {
     List<CompletableFuture<BrokerData>> futures =
         groupIds.stream().map(groupId -> loadBroker(groupId, addressLoader)).toList();
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
@@ -204,16 +210,42 @@ public final class RouteService {
   }
 
   private static CompletableFuture<BrokerData> loadBroker(
-      int groupId, IntFunction<CompletableFuture<List<String>>> addressLoader) {
+      int homeGroupId, IntFunction<CompletableFuture<Map<Integer, String>>> addressLoader) {
     return addressLoader
-        .apply(groupId)
+        .apply(homeGroupId)
         .thenApply(
             addresses ->
-                new BrokerData(
-                    CLUSTER_NAME,
-                    BrokerDirectory.formatBrokerName(groupId),
-                    IntStream.range(0, addresses.size())
-                        .boxed()
-                        .collect(Collectors.toMap(Function.identity(), addresses::get))));
+                new BrokerData(CLUSTER_NAME, BrokerNames.formatName(homeGroupId), addresses));
+  }
+
+  /**
+   * The other owners of the broker's queues are slaves, so that they know its consumers and can
+   * serve pulls. A client has one table of addresses for all topics, so the result depends on none.
+   */
+  private CompletableFuture<Map<Integer, String>> loadRouteAddresses(
+      int homeGroupId, InetSocketAddress client) {
+    ClusterMetadata metadata = gateway.getMetadata();
+    int servingGroupId = BrokerNames.selectServingGroup(metadata, homeGroupId);
+    Set<Integer> groupIds = new TreeSet<>(metadata.getShards().listLaterOwners(homeGroupId));
+    groupIds.add(servingGroupId);
+    Map<Integer, String> addressesById = new TreeMap<>();
+    return LeaderRequests.runForEach(
+            List.copyOf(groupIds),
+            groupId ->
+                brokers
+                    .loadRouteAddresses(groupId, client)
+                    .thenAccept(
+                        addresses ->
+                            addressesById.putAll(
+                                assignIds(
+                                    addresses,
+                                    BrokerNames.getFirstBrokerId(metadata, homeGroupId, groupId)))))
+        .thenApply(_ -> addressesById);
+  }
+
+  private static Map<Integer, String> assignIds(List<String> addresses, int firstBrokerId) {
+    return IntStream.range(0, addresses.size())
+        .boxed()
+        .collect(Collectors.toMap(index -> firstBrokerId + index, addresses::get));
   }
 }

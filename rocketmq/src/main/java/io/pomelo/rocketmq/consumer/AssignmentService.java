@@ -1,6 +1,6 @@
 package io.pomelo.rocketmq.consumer;
 
-import io.pomelo.connector.cluster.BrokerDirectory;
+import io.pomelo.connector.cluster.BrokerNames;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -62,9 +62,7 @@ final class AssignmentService {
                     .mapToObj(
                         number ->
                             new MessageQueue(
-                                topic.name(),
-                                BrokerDirectory.formatBrokerName(range.groupId()),
-                                number)))
+                                topic.name(), BrokerNames.formatName(range.homeGroupId()), number)))
         .distinct()
         .sorted(
             Comparator.comparing(MessageQueue::brokerName).thenComparingInt(MessageQueue::queueId))

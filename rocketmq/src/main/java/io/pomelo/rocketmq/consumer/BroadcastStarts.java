@@ -1,22 +1,16 @@
 package io.pomelo.rocketmq.consumer;
 
-import io.netty.buffer.ByteBuf;
-import io.pomelo.client.cluster.Call;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.connector.cluster.LocalTopic;
 import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.connector.cluster.MessageReader;
-import io.pomelo.protocol.Encodable;
-import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
-import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.consumer.QueueAncestry;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
-import io.pomelo.rocketmq.session.SubscriptionData;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,18 +22,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a broadcast consumer at the beginning of a queue that has replaced others. The consumer
- * keeps its offsets itself, and starts any queue without one at the queue's end, which would skip
- * the messages since the split or move.
+ * Corrects where a broadcast consumer starts a queue. The consumer keeps its offsets itself, and
+ * starts any queue without one at the queue's end, which would skip the messages since a split.
  *
  * <p>The query for the end names no group, and tools send it too, so it is answered truthfully. The
  * correction is made to the first pull at that offset, unless the consumer has proved to be new to
- * the whole topic by starting its older queues at their ends too. If those are in another broker
- * group, that group passes the proof on.
+ * the whole topic by starting its older queues at their ends too.
  *
  * <p>A push consumer keeps the offset of its query across connections. If its first pull on a
  * connection follows no query, the consumer is asked whether the offset is its own, and whether it
@@ -52,11 +43,8 @@ final class BroadcastStarts {
    */
   private static final long MAX_BURST_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** The time in which a starting consumer pulls from the older queues of this broker group. */
+  /** The time in which a starting consumer pulls from the older queues. */
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(1);
-
-  /** The same for another group, including the transfer of its proof. */
-  private static final Duration REMOTE_OBSERVATION_TIME = Duration.ofSeconds(3);
 
   /** Covers the age of a client's route, and a client's clock that is ahead. */
   private static final long SUBSCRIPTION_TIME_MARGIN_MS = 60_000;
@@ -70,37 +58,37 @@ final class BroadcastStarts {
   /** A search by time includes the timers and commits of the second before, and clocks differ. */
   private static final long SEARCH_MARGIN_MS = 1500;
 
-  /** The queue numbers of a burst of queries, in one topic and layout. */
+  /** The queue numbers of a burst of queries, in one topic and count of queues. */
   private static final class Burst {
     final BitSet numbers = new BitSet();
-    long layoutVersion;
+    int numberCount;
     long lastQueryNanos;
   }
 
-  /** {@code subscribedAtMs} is 0 if no heartbeat had declared a broadcast consumer. */
-  private record EndQuery(long offset, Burst burst, long subscribedAtMs, long answeredNanos) {}
+  private record EndQuery(long offset, Burst burst, long answeredNanos) {}
 
-  /** The first pull of each queue number by one consumer, in one topic and layout. */
+  private record TopicKey(int topicId, int homeGroupId) {}
+
+  /** The first pull of each queue number by one consumer, in one topic and count of queues. */
   private static final class FirstPulls {
     final BitSet numbers = new BitSet();
-    long layoutVersion;
+    int numberCount;
 
     /** Whether any of them did not follow a query for the end. */
     boolean hasOwnOffset;
 
-    boolean isProofScheduled;
-
-    boolean provesNewConsumer(int olderNumberCount) {
-      return !hasOwnOffset && numbers.previousSetBit(olderNumberCount - 1) >= 0;
+    boolean provesNewConsumer() {
+      return !hasOwnOffset && numbers.get(0);
     }
   }
 
-  /** One connection's requests for one topic. */
+  /** One connection's requests for one topic on one broker. */
   private static final class History {
     /** The newest first. Each of the connection's consumers sends its own. */
     final Map<Integer, List<EndQuery>> queriesByNumber = new HashMap<>();
 
     final Map<String, FirstPulls> pullsByGroup = new HashMap<>();
+    final Map<String, BroadcastSplits> splitsByGroup = new HashMap<>();
     final Set<GroupQueue> startedQueues = new HashSet<>();
     final Map<String, CompletableFuture<Set<MessageQueue>>> offsetTablesByGroup = new HashMap<>();
     final Map<String, CompletableFuture<ConsumerReport>> reportsByGroup = new HashMap<>();
@@ -120,7 +108,7 @@ final class BroadcastStarts {
 
   private final Gateway gateway;
   private final MessageReader reader;
-  private final Map<ClientSession, Map<Integer, History>> historiesBySession = new HashMap<>();
+  private final Map<ClientSession, Map<TopicKey, History>> historiesBySession = new HashMap<>();
 
   BroadcastStarts(Gateway gateway, MessageReader reader) {
     this.gateway = gateway;
@@ -131,17 +119,17 @@ final class BroadcastStarts {
    * Notes that {@code request}, which names a present or removed queue, got the end {@code offset}.
    */
   void recordEndQuery(ClientSession session, RemotingRequest request, long offset) {
-    LocalTopic topic = gateway.getTopic(request.getTopic());
+    LocalTopic topic = gateway.getQueues().getTopic(request.getTopic(), request.getBrokerName());
     History history = findHistory(session, topic);
     if (history == null) {
       return;
     }
     long nowNanos = gateway.getMonotonicNanos();
-    long layoutVersion = topic.getAges().newestVersion();
-    if (history.burst.layoutVersion != layoutVersion
+
+    if (history.burst.numberCount != topic.getNumberCount()
         || nowNanos - history.burst.lastQueryNanos > MAX_BURST_GAP_NANOS) {
       history.burst = new Burst();
-      history.burst.layoutVersion = layoutVersion;
+      history.burst.numberCount = topic.getNumberCount();
     }
     int number = request.getInt("queueId", 0);
     history.burst.lastQueryNanos = nowNanos;
@@ -151,9 +139,7 @@ final class BroadcastStarts {
     queries.removeIf(
         query ->
             query.offset() == offset || nowNanos - query.answeredNanos() > MAX_QUERY_AGE_NANOS);
-    queries.addFirst(
-        new EndQuery(
-            offset, history.burst, findSubscriptionTimeMs(session, request.getTopic()), nowNanos));
+    queries.addFirst(new EndQuery(offset, history.burst, nowNanos));
     if (queries.size() > session.getConsumers().size() + MAX_UNDECLARED_CONSUMERS) {
       queries.removeLast();
     }
@@ -168,11 +154,15 @@ final class BroadcastStarts {
 
   /**
    * Returns whether another node may serve the queue's next pull. It would rewind a consumer that
-   * has not yet finished its first messages.
+   * has not yet finished its first messages, and would see only some queues of a split.
    */
-  static boolean allowsRedirect(Pull pull) {
+  boolean allowsRedirect(Pull pull) {
     ConsumerData consumer = pull.getSession().findConsumer(pull.getGroup());
-    return (consumer != null && consumer.isClustering()) || !pull.getQueue().isSuccessor();
+    if (consumer != null && consumer.isClustering()) {
+      return true;
+    }
+    LocalTopic topic = gateway.getQueues().getTopicOf(pull.getQueue());
+    return !topic.mayHaveSplits() && !topic.mayBeReplacement(pull.getQueue());
   }
 
   /** Notes a pull of a present or removed queue. */
@@ -180,15 +170,15 @@ final class BroadcastStarts {
     if (!isBroadcast(session, request)) {
       return;
     }
-    LocalTopic topic = gateway.getTopic(request.getTopic());
+    LocalTopic topic = gateway.getQueues().getTopic(request.getTopic(), request.getBrokerName());
     History history = findHistory(session, topic);
     if (history == null) {
       return;
     }
     FirstPulls pulls = history.pullsByGroup.get(request.getGroup());
-    if (pulls == null || pulls.layoutVersion != topic.getAges().newestVersion()) {
+    if (pulls == null || pulls.numberCount != topic.getNumberCount()) {
       pulls = new FirstPulls();
-      pulls.layoutVersion = topic.getAges().newestVersion();
+      pulls.numberCount = topic.getNumberCount();
       history.pullsByGroup.put(request.getGroup(), pulls);
     }
     int number = request.getInt("queueId", 0);
@@ -197,13 +187,8 @@ final class BroadcastStarts {
       EndQuery query = history.findQuery(number, offset);
       pulls.hasOwnOffset |=
           query == null
-              || query.burst().layoutVersion != pulls.layoutVersion
+              || query.burst().numberCount != pulls.numberCount
               || query.offset() != offset;
-      LocalQueue queue = topic.findQueue(number);
-      if (!pulls.isProofScheduled && (queue == null || queue.countOlderNumbers() == 0)) {
-        pulls.isProofScheduled = true;
-        scheduleProof(session, request.getGroup(), topic, pulls);
-      }
     }
   }
 
@@ -211,45 +196,78 @@ final class BroadcastStarts {
    * Returns null if {@code pull}, which has been {@linkplain #recordPull recorded}, needs no
    * correction, or else a future that succeeds once it has any.
    */
-  @Nullable CompletableFuture<Void> correctFirstPull(
+  @Nullable CompletableFuture<Void> correctPull(
       RemotingRequest request, Pull pull, OffsetTracker tracker) {
     if (!isBroadcast(pull.getSession(), request)) {
       return null;
     }
     LocalQueue queue = pull.getQueue();
-    // Only a clustering consumer queries its group's offset, and a seek is the application's
-    // choice.
-    if (pull.isLitePull()
-        && pull.getSession().findConsumer(pull.getGroup()) == null
+    // Only a clustering consumer queries its group's offset or reports one, and a seek is the
+    // application's choice.
+    boolean isUndeclared = pull.getSession().findConsumer(pull.getGroup()) == null;
+    if (isUndeclared
+        && pull.isLitePull()
         && (tracker.getPosition(pull).hasQueried
             || tracker.hasQueriedRange(pull.getSession(), queue))) {
       return null;
     }
-    LocalTopic topic = gateway.getTopic(request.getTopic());
+    LocalTopic topic = gateway.getQueues().getTopicOf(queue);
     History history = findHistory(pull.getSession(), topic);
-    GroupQueue key = new GroupQueue(pull.getGroup(), queue);
-    if (history == null || history.startedQueues.contains(key)) {
+    if (history == null) {
       return null;
     }
-    CompletableFuture<Void> correction = startCorrection(request, pull, tracker, history);
-    // After an error or a failed correction, the client repeats the pull.
-    var _ =
-        pull.thenRun(
-            () -> {
-              if (correction == null || !correction.isCompletedExceptionally()) {
-                history.startedQueues.add(key);
-              }
-            });
+    boolean isClustering =
+        isUndeclared
+            && (tracker.getPosition(pull).hasQueried || request.getLong("commitOffset", 0) > 0);
+    if (!topic.mayHaveSplits() || isClustering) {
+      return correctFirstPull(request, pull, tracker, history, QueueAncestry.NONE);
+    }
+    BroadcastSplits splits =
+        history.splitsByGroup.computeIfAbsent(pull.getGroup(), _ -> new BroadcastSplits(gateway));
+    return splits
+        .loadAncestry(pull)
+        .thenCompose(
+            ancestry ->
+                Objects.requireNonNullElseGet(
+                        correctFirstPull(request, pull, tracker, history, ancestry),
+                        CompletableFuture::allOf)
+                    .thenRun(() -> splits.admitPull(pull, ancestry)));
+  }
+
+  private @Nullable CompletableFuture<Void> correctFirstPull(
+      RemotingRequest request,
+      Pull pull,
+      OffsetTracker tracker,
+      History history,
+      QueueAncestry ancestry) {
+    GroupQueue key = new GroupQueue(pull.getGroup(), pull.getQueue());
+    if (history.startedQueues.contains(key)) {
+      return null;
+    }
+    CompletableFuture<Void> correction = startCorrection(request, pull, tracker, history, ancestry);
+    // After an error, the client repeats the pull.
+    var _ = pull.thenRun(() -> history.startedQueues.add(key));
     return correction;
   }
 
   private @Nullable CompletableFuture<Void> startCorrection(
-      RemotingRequest request, Pull pull, OffsetTracker tracker, History history) {
+      RemotingRequest request,
+      Pull pull,
+      OffsetTracker tracker,
+      History history,
+      QueueAncestry ancestry) {
     LocalQueue queue = pull.getQueue();
-    LocalTopic topic = gateway.getTopic(request.getTopic());
     EndQuery query = history.findQuery(queue.getNumber(), pull.getOffset());
     boolean isPush = pull.isFromPushConsumer() || !PullFilters.hasExpression(request);
-    if (pull.getOffset() == 0 || (query == null ? !isPush : query.offset() != pull.getOffset())) {
+    if (pull.getOffset() == 0) {
+      // A consumer from the first offset may have had the inherited messages from the parent.
+      return isPush && ancestry.inheritedEndOffset() > 0
+          ? checkOwnOffset(history, pull)
+              .thenCompose(
+                  isOwn -> isOwn ? CompletableFuture.allOf() : startChild(history, pull, ancestry))
+          : null;
+    }
+    if (query == null ? !isPush : query.offset() != pull.getOffset()) {
       return null;
     }
     // Only a clustering consumer reports an offset, and its leader checks that.
@@ -258,31 +276,36 @@ final class BroadcastStarts {
             ? moveOutOfReplacedHistory(history, pull, tracker)
             : CompletableFuture.allOf();
     boolean startsAtEnd = query != null && isStartAtEnd(pull, tracker);
-    if (!queue.isSuccessor()) {
+    if (!ancestry.hasParent() && !gateway.getQueues().getTopicOf(queue).mayBeReplacement(queue)) {
       return startsAtEnd ? rewindToSubscriptionTime(history, pull) : move;
     }
     CompletableFuture<Boolean> keepsOffset =
         query == null
             ? checkOwnOffset(history, pull)
-            : checkNewInThisGroup(history, query, pull, isPush)
-                .thenCompose(
-                    isNew ->
-                        isNew && topic.startsWithSuccessors()
-                            ? checkNewInOtherGroups(query, pull, topic)
-                            : CompletableFuture.completedFuture(isNew))
+            : checkNewConsumer(history, query, pull, isPush)
                 .thenApply(isNew -> isNew && !WithheldQueues.mayBeWithheld(queue));
     return keepsOffset
         .exceptionally(_ -> false)
         .thenCombine(move, (isKept, _) -> isKept)
         .thenCompose(
             isKept -> {
-              if (!isKept) {
-                pull.rewindTo(0);
+              if (isKept) {
+                return startsAtEnd
+                    ? rewindToSubscriptionTime(history, pull)
+                    : CompletableFuture.allOf();
               }
-              return isKept && startsAtEnd
-                  ? rewindToSubscriptionTime(history, pull)
-                  : CompletableFuture.allOf();
+              if (ancestry.hasParent()) {
+                return startChild(history, pull, ancestry);
+              }
+              pull.rewindTo(0);
+              return CompletableFuture.allOf();
             });
+  }
+
+  private static CompletableFuture<Void> startChild(
+      History history, Pull pull, QueueAncestry ancestry) {
+    return Objects.requireNonNull(history.splitsByGroup.get(pull.getGroup()))
+        .startChild(pull, ancestry);
   }
 
   /** Returns false if the application may have chosen the offset of the pull's query itself. */
@@ -419,103 +442,32 @@ final class BroadcastStarts {
         .thenApply(queues -> queues.isEmpty() || queues.contains(queue));
   }
 
-  /** Returns whether the consumer has no offsets in the older queues of this broker group. */
-  private CompletableFuture<Boolean> checkNewInThisGroup(
+  /** Returns whether the consumer has no offsets in the topic's older queues. */
+  private CompletableFuture<Boolean> checkNewConsumer(
       History history, EndQuery query, Pull pull, boolean isPush) {
-    int olderNumberCount = pull.getQueue().countOlderNumbers();
+    LocalQueue queue = pull.getQueue();
+    if (queue.getNumber() == 0) {
+      // The replaced queues were on other brokers, so all consumers get this one until it begins to
+      // expire.
+      return gateway.readOffsets(queue).thenApply(offsets -> offsets.startOffset() > 0);
+    }
     // Only a push consumer finishes its burst before its first pull.
-    if (olderNumberCount == 0 || isPush) {
-      return CompletableFuture.completedFuture(
-          query.burst().numbers.nextClearBit(0) >= olderNumberCount);
-    }
-    FirstPulls pulls = Objects.requireNonNull(history.pullsByGroup.get(pull.getGroup()));
-    return startDelay(OBSERVATION_TIME).thenApply(_ -> pulls.provesNewConsumer(olderNumberCount));
-  }
-
-  /**
-   * Returns whether the consumer has no offsets in the broker groups that had the topic earlier.
-   */
-  private CompletableFuture<Boolean> checkNewInOtherGroups(
-      EndQuery query, Pull pull, LocalTopic topic) {
-    return reader
-        .findFirstSince(pull.getQueue(), 0)
-        .thenCompose(
-            first -> {
-              long minSubscribedAtMs =
-                  first
-                      .map(message -> message.storedAtMs() + SUBSCRIPTION_TIME_MARGIN_MS)
-                      .orElse(Long.MAX_VALUE);
-              // A starting consumer's query can overtake its heartbeat, which the delay lets
-              // arrive.
-              boolean awaitsHeartbeat =
-                  first.isPresent()
-                      && query.subscribedAtMs() == 0
-                      && topic.getAges().hasOlderGroup();
-              if (!awaitsHeartbeat && query.subscribedAtMs() <= minSubscribedAtMs) {
-                return CompletableFuture.completedFuture(false);
-              }
-              if (!topic.getAges().hasOlderGroup()) {
-                // A topic that has moved as a whole allows no proof, so every consumer gets the
-                // messages since the move until they begin to expire.
-                return CompletableFuture.completedFuture(
-                    !topic.getAges().hasMovedWhole() || first.get().offset() > 0);
-              }
-              return startDelay(REMOTE_OBSERVATION_TIME)
-                  .thenCompose(
-                      _ ->
-                          gateway.callLeader(
-                              new Call<>(
-                                  FrameType.CHECK_NEW_CONSUMER,
-                                  encodeMark(pull.getSession(), pull.getGroup(), topic),
-                                  ByteBuf::readBoolean)))
-                  .thenApply(
-                      isNew ->
-                          isNew
-                              && findSubscriptionTimeMs(
-                                      pull.getSession(), pull.getQueue().topic().name())
-                                  > minSubscribedAtMs);
-            });
-  }
-
-  /** Tells the younger broker groups if the consumer's first pulls show that it is new. */
-  private void scheduleProof(
-      ClientSession session, String group, LocalTopic topic, FirstPulls pulls) {
-    List<Integer> groupIds = topic.getAges().youngerGroupIds();
-    if (groupIds.isEmpty()) {
-      return;
-    }
-    gateway
-        .getRuntime()
-        .schedule(
-            OBSERVATION_TIME,
-            () -> {
-              if (!pulls.hasOwnOffset && !session.getClientId().isEmpty()) {
-                Call<Encodable> mark =
-                    Call.withEmptyResponse(
-                        FrameType.MARK_NEW_CONSUMER, encodeMark(session, group, topic));
-                groupIds.forEach(
-                    groupId -> {
-                      var _ = gateway.callLeader(groupId, mark);
-                    });
-              }
-            });
-  }
-
-  /**
-   * The client id and the group name a consumer's offset file. A mark holds for one layout only.
-   */
-  private static Encodable encodeMark(ClientSession session, String group, LocalTopic topic) {
-    String text =
-        "%d %d %s %s"
-            .formatted(
-                topic.getTopicId(), topic.getAges().newestVersion(), group, session.getClientId());
-    return body -> body.writeLong(KeyHash.hashKey(text.getBytes(StandardCharsets.UTF_8)));
-  }
-
-  private CompletableFuture<Boolean> startDelay(Duration delay) {
-    CompletableFuture<Boolean> end = new CompletableFuture<>();
-    gateway.getRuntime().schedule(delay, () -> end.complete(true));
-    return end;
+    CompletableFuture<Boolean> isNewOnBroker =
+        isPush
+            ? CompletableFuture.completedFuture(
+                query.burst().numbers.nextClearBit(0) >= queue.getNumber())
+            : gateway
+                .waitFor(OBSERVATION_TIME)
+                .thenApply(
+                    _ ->
+                        Objects.requireNonNull(history.pullsByGroup.get(pull.getGroup()))
+                            .provesNewConsumer());
+    LocalTopic topic = gateway.getQueues().getTopicOf(queue);
+    LocalQueue first = topic.findQueue(0);
+    return first != null && topic.mayBeReplacement(first)
+        ? isNewOnBroker.thenCombine(
+            gateway.readOffsets(first), (isNew, offsets) -> isNew && offsets.startOffset() > 0)
+        : isNewOnBroker;
   }
 
   /** A push or lite-pull consumer can pull from a node before its first heartbeat there. */
@@ -524,18 +476,6 @@ final class BroadcastStarts {
     return consumer == null
         ? !PullFilters.hasExpression(request) || Pull.isLitePull(request)
         : !consumer.isClustering();
-  }
-
-  /**
-   * A subscription's version is the client's time when it subscribed, or last changed its queues.
-   */
-  private static long findSubscriptionTimeMs(ClientSession session, String topic) {
-    return session.getConsumers().stream()
-        .filter(consumer -> !consumer.isClustering())
-        .flatMap(consumer -> Stream.ofNullable(consumer.subscriptionTable().get(topic)))
-        .mapToLong(SubscriptionData::subVersion)
-        .min()
-        .orElse(0);
   }
 
   /** Returns null if the connection is closed. */
@@ -550,6 +490,8 @@ final class BroadcastStarts {
               session.getConnection().addCloseListener(() -> historiesBySession.remove(session));
               return new HashMap<>();
             })
-        .computeIfAbsent(topic.getTopicId(), _ -> new History());
+        .computeIfAbsent(
+            new TopicKey(topic.getMetadata().topicId(), topic.getHomeGroupId()),
+            _ -> new History());
   }
 }

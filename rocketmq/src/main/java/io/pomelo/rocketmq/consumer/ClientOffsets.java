@@ -1,5 +1,6 @@
 package io.pomelo.rocketmq.consumer;
 
+import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.protocol.Limits;
 import io.pomelo.rocketmq.session.ClientSession;
 import java.util.HashMap;
@@ -41,12 +42,12 @@ final class ClientOffsets {
 
   private final Map<ClientSession, Map<GroupQueue, State>> statesBySession = new HashMap<>();
 
-  @Nullable State findState(ClientSession session, String group, int queueId) {
+  @Nullable State findState(ClientSession session, String group, LocalQueue queue) {
     Map<GroupQueue, State> states = statesBySession.get(session);
-    return states == null || states.isEmpty() ? null : states.get(new GroupQueue(group, queueId));
+    return states == null || states.isEmpty() ? null : states.get(new GroupQueue(group, queue));
   }
 
-  void setState(ClientSession session, String group, int queueId, State state) {
+  void setState(ClientSession session, String group, LocalQueue queue, State state) {
     Map<GroupQueue, State> states = statesBySession.get(session);
     if (states == null) {
       states = new HashMap<>();
@@ -58,13 +59,13 @@ final class ClientOffsets {
         states.size(),
         MAX_STATES_PER_CONNECTION,
         "queues");
-    states.put(new GroupQueue(group, queueId), state);
+    states.put(new GroupQueue(group, queue), state);
   }
 
-  void clearState(ClientSession session, String group, int queueId) {
+  void clearState(ClientSession session, String group, LocalQueue queue) {
     Map<GroupQueue, State> states = statesBySession.get(session);
     if (states != null) {
-      states.remove(new GroupQueue(group, queueId));
+      states.remove(new GroupQueue(group, queue));
     }
   }
 }

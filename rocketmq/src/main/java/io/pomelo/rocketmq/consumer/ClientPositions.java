@@ -10,15 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers each connection's last offsets under the names that its client has for the queues. A
- * name outlives its queue if the topic is created again, or returns to this broker group.
+ * name outlives its queue if the topic is created again.
  */
 final class ClientPositions {
-  private record QueueName(String group, String topic, int number) {}
+  private record QueueName(String group, String topic, int homeGroupId, int number) {}
 
   /** What one connection has done under one name. An offset is -1 while it is unknown. */
   static final class Position {
     /** Identifies the queue to which the offsets belong. */
-    long openedVersion;
+    long stableId;
 
     long requestedOffset = -1;
     long nextOffset = -1;
@@ -70,12 +70,15 @@ final class ClientPositions {
     /** Set if the pulls before {@link #skippedFromOffset} are unknown. */
     @Nullable SkippedRangeCheck skippedRangeCheck;
 
+    /** Null before the first pull. */
+    @Nullable ServedOffsets served;
+
     boolean isUnused() {
       return !hasQueried && requestedOffset < 0 && reportedOffset < 0;
     }
 
     boolean belongsTo(LocalQueue queue) {
-      return openedVersion == queue.metadata().openedVersion();
+      return stableId == queue.getStableId();
     }
   }
 
@@ -89,11 +92,12 @@ final class ClientPositions {
 
   /** Returns the mutable position. At the node's limit, a new one is not retained. */
   Position getPosition(ClientSession session, String group, LocalQueue queue) {
-    QueueName name = new QueueName(group, queue.topic().name(), queue.getNumber());
+    QueueName name =
+        new QueueName(group, queue.topic().name(), queue.getHomeGroupId(), queue.getNumber());
     Position position = positionsBySession.getOrDefault(session, Map.of()).get(name);
     if (position == null) {
       position = new Position();
-      position.openedVersion = queue.metadata().openedVersion();
+      position.stableId = queue.getStableId();
       if (positionCount < maxCount && session.getConnection().isOpen()) {
         positionsBySession.computeIfAbsent(session, this::createTable).put(name, position);
         positionCount++;

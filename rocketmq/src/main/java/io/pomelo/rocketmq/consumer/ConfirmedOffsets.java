@@ -17,7 +17,7 @@ final class ConfirmedOffsets {
   private static final Duration MAX_AGE = Duration.ofSeconds(1);
 
   private final Gateway gateway;
-  private final Map<Integer, GetOffsetsResponse> offsetsByQueueId = new HashMap<>();
+  private final Map<Long, GetOffsetsResponse> offsetsByStableId = new HashMap<>();
   private final PeriodicTask expiry;
 
   ConfirmedOffsets(Gateway gateway) {
@@ -27,7 +27,7 @@ final class ConfirmedOffsets {
             gateway.getRuntime(),
             MAX_AGE,
             () -> {
-              offsetsByQueueId.clear();
+              offsetsByStableId.clear();
               return false;
             });
   }
@@ -37,7 +37,7 @@ final class ConfirmedOffsets {
    * pull can take.
    */
   CompletableFuture<GetOffsetsResponse> loadOffsets(Pull pull, boolean allowsReuse) {
-    GetOffsetsResponse known = offsetsByQueueId.get(pull.getQueue().getQueueId());
+    GetOffsetsResponse known = offsetsByStableId.get(pull.getQueue().getStableId());
     if (allowsReuse
         && known != null
         && pull.isLongPoll()
@@ -48,7 +48,7 @@ final class ConfirmedOffsets {
         .readOffsets(pull.getQueue(), pull.getGroup())
         .thenApply(
             response -> {
-              offsetsByQueueId.put(pull.getQueue().getQueueId(), response);
+              offsetsByStableId.put(pull.getQueue().getStableId(), response);
               expiry.ensureScheduled();
               return response;
             });

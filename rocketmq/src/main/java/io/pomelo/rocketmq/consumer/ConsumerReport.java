@@ -2,6 +2,8 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.MessageQueue;
+import io.pomelo.rocketmq.remoting.RemotingException;
+import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ClientSession;
@@ -51,6 +53,25 @@ record ConsumerReport(
                     : parseReport(decodeBody(response), topic, gateway.getWallTimeMs()));
   }
 
+  /**
+   * Returns the end of the finished messages in each queue that the consumer reads, or 0. The
+   * result is empty if the client does not support the request, and fails if it does not answer.
+   */
+  static CompletableFuture<Map<MessageQueue, Long>> fetchOffsets(
+      ClientSession session, String group, String topic) {
+    return requestReport(session, group)
+        .thenApply(
+            response -> {
+              if (response.code() == ResponseCode.SERVICE_NOT_AVAILABLE
+                  && session.getVersion() >= RemotingHeader.VERSION_4_9_3) {
+                throw new RemotingException(
+                    ResponseCode.SERVICE_NOT_AVAILABLE,
+                    "the client has not reported the offsets of consumer group '" + group + "'");
+              }
+              return parseOffsets(decodeBody(response), topic);
+            });
+  }
+
   /** Asks whether the client runs a consumer of {@code group}, which needs no heartbeat. */
   static CompletableFuture<Boolean> hasConsumer(ClientSession session, String group) {
     return requestReport(session, group)
@@ -95,15 +116,10 @@ record ConsumerReport(
     }
     long clockOffsetMs = nowMs - findLatestTimeMs(PULL_TIME, body).orElse(nowMs);
     Map<MessageQueue, Long> consumeTimesMs = new HashMap<>();
-    Map<MessageQueue, Long> offsets = new HashMap<>();
     for (Matcher entry = QUEUE_ENTRY.matcher(body); entry.find(); ) {
       OptionalLong timeMs = findLatestTimeMs(CONSUME_TIME, entry.group(4));
       if (entry.group(3).equals(topic) && timeMs.isPresent()) {
-        MessageQueue queue =
-            new MessageQueue(topic, entry.group(1), Integer.parseInt(entry.group(2)));
-        consumeTimesMs.put(queue, timeMs.getAsLong() + clockOffsetMs);
-        Matcher offset = COMMIT_OFFSET.matcher(entry.group(4));
-        offsets.put(queue, offset.find() ? Long.parseLong(offset.group(1)) : 0);
+        consumeTimesMs.put(parseQueue(entry), timeMs.getAsLong() + clockOffsetMs);
       }
     }
     OptionalLong startMs = findLatestTimeMs(START_TIME, body);
@@ -116,7 +132,23 @@ record ConsumerReport(
         false,
         startsAtEnd ? startMs.getAsLong() + Math.min(0, clockOffsetMs) : Long.MAX_VALUE,
         consumeTimesMs,
-        offsets);
+        parseOffsets(body, topic));
+  }
+
+  private static Map<MessageQueue, Long> parseOffsets(String body, String topic) {
+    Map<MessageQueue, Long> offsets = new HashMap<>();
+    for (Matcher entry = QUEUE_ENTRY.matcher(body); entry.find(); ) {
+      // The client misspells this field.
+      if (entry.group(3).equals(topic) && !entry.group(4).contains("\"droped\":true")) {
+        Matcher offset = COMMIT_OFFSET.matcher(entry.group(4));
+        offsets.put(parseQueue(entry), offset.find() ? Long.parseLong(offset.group(1)) : 0);
+      }
+    }
+    return offsets;
+  }
+
+  private static MessageQueue parseQueue(Matcher entry) {
+    return new MessageQueue(entry.group(3), entry.group(1), Integer.parseInt(entry.group(2)));
   }
 
   private static Pattern compileTimePattern(String field) {

@@ -35,14 +35,7 @@ public final class ConsumerServices {
     assignments = new AssignmentService(gateway, sessions);
     locks = new LockService(gateway, sessions, offsets);
     pulls =
-        new PullService(
-            gateway,
-            sessions,
-            reader,
-            offsets,
-            broadcastStarts,
-            new PullBalancer(gateway, brokers),
-            cacheBytes);
+        new PullService(gateway, sessions, reader, offsets, broadcastStarts, brokers, cacheBytes);
     offsets.setResetListener(pulls::wakePulls);
   }
 
@@ -65,7 +58,9 @@ public final class ConsumerServices {
     return CompletableFuture.allOf(offsets.flushAllCommits(), locks.awaitDelayedReleases());
   }
 
-  /** Applies {@code plan}, and moves the connected members in its queues of this broker group. */
+  /**
+   * Applies {@code plan}, and moves the connected members in the queues of {@code localOffsets}.
+   */
   public CompletableFuture<?> resetOffsets(
       ResetPlan plan, Map<LocalQueue, Long> localOffsets, boolean hasSubscription) {
     return offsets.resetOffsets(plan, localOffsets, hasSubscription);

@@ -2,9 +2,9 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.connector.cluster.LocalQueue;
 
-/** One queue as one consumer group reads it. */
-record GroupQueue(String group, int queueId) {
+/** One queue, by its {@link LocalQueue#getStableId}, as one consumer group reads it. */
+record GroupQueue(String group, long stableId) {
   GroupQueue(String group, LocalQueue queue) {
-    this(group, queue.getQueueId());
+    this(group, queue.getStableId());
   }
 }

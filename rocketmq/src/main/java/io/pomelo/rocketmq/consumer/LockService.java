@@ -2,11 +2,13 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.inspection.LeaderRequests;
-import io.pomelo.connector.cluster.BrokerDirectory;
+import io.pomelo.connector.cluster.BrokerNames;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.connector.cluster.LocalTopic;
 import io.pomelo.connector.cluster.MessageQueue;
+import io.pomelo.connector.cluster.OwnerRequests;
+import io.pomelo.connector.cluster.OwnerRequests.Routed;
 import io.pomelo.protocol.consumer.LockQueuesRequest;
 import io.pomelo.protocol.consumer.LockQueuesRequest.Handover;
 import io.pomelo.protocol.consumer.LockQueuesRequest.Successor;
@@ -23,6 +25,7 @@ import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SessionRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +33,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Passes the queue locks of orderly consumers to the leader, which replicates them. */
@@ -52,7 +57,7 @@ final class LockService {
       int sequence,
       boolean release,
       boolean isFinal,
-      long precedingPosition) {}
+      Map<Integer, Long> precedingPositions) {}
 
   private final Gateway gateway;
   private final SessionRegistry sessions;
@@ -90,7 +95,7 @@ final class LockService {
             request.getHeader().opaque(),
             release,
             false,
-            session.getPrecedingLockPosition());
+            session.getPrecedingLockPositions());
     // A removed queue counts as locked, or its consumer would keep asking for it.
     List<MessageQueue> lockedQueues = new ArrayList<>();
     CompletableFuture<List<LocalQueue>> resolution =
@@ -217,7 +222,7 @@ final class LockService {
                   change.sequence(),
                   true,
                   true,
-                  0),
+                  Map.of()),
               queues);
     }
   }
@@ -239,27 +244,35 @@ final class LockService {
   /** Omits unknown queues, so that a deleted topic does not end the client's other locks. */
   private CompletableFuture<List<LocalQueue>> resolveQueues(
       JsonNode queueSet, List<MessageQueue> removedQueues) {
-    Map<String, Set<Integer>> numbersByTopic = new HashMap<>();
+    record BrokerTopic(String name, String brokerName) {}
+    Map<BrokerTopic, Set<Integer>> numbersByTopic = new HashMap<>();
     for (JsonNode queue : queueSet) {
       numbersByTopic
-          .computeIfAbsent(queue.path("topic").asString(""), _ -> new HashSet<>())
+          .computeIfAbsent(
+              new BrokerTopic(
+                  queue.path("topic").asString(""), queue.path("brokerName").asString("")),
+              _ -> new HashSet<>())
           .add(queue.path("queueId").asInt(-1));
     }
     return LeaderRequests.flatMapEach(
-        List.copyOf(numbersByTopic.entrySet()),
-        topic ->
-            gateway
-                .loadMetadataWithTopic(topic.getKey())
-                .thenApply(
-                    metadata ->
-                        metadata.findTopic(topic.getKey()) == null
-                            ? List.of()
-                            : resolveNumbers(topic.getKey(), topic.getValue(), removedQueues)));
+        List.copyOf(numbersByTopic.keySet()),
+        topic -> {
+          Set<Integer> numbers = Objects.requireNonNull(numbersByTopic.get(topic));
+          return gateway
+              .loadMetadataWithTopic(topic.name())
+              .thenCompose(
+                  metadata ->
+                      metadata.findTopic(topic.name()) == null
+                          ? CompletableFuture.completedFuture(List.of())
+                          : gateway
+                              .loadTopic(topic.name(), topic.brokerName(), Collections.max(numbers))
+                              .thenApply(found -> resolveNumbers(found, numbers, removedQueues)));
+        });
   }
 
-  private List<LocalQueue> resolveNumbers(
-      String topicName, Set<Integer> numbers, List<MessageQueue> removedQueues) {
-    LocalTopic topic = gateway.getTopic(topicName);
+  private static List<LocalQueue> resolveNumbers(
+      LocalTopic topic, Set<Integer> numbers, List<MessageQueue> removedQueues) {
+
     numbers.removeIf(number -> !topic.hasNumber(number));
     List<LocalQueue> queues = new ArrayList<>();
     for (int number : numbers) {
@@ -269,7 +282,9 @@ final class LockService {
       } else {
         removedQueues.add(
             new MessageQueue(
-                topicName, BrokerDirectory.formatBrokerName(gateway.getGroupId()), number));
+                topic.getMetadata().name(),
+                BrokerNames.formatName(topic.getHomeGroupId()),
+                number));
       }
     }
     return queues;
@@ -278,21 +293,26 @@ final class LockService {
   /** Returns the {@code queues} whose locks have changed. */
   private CompletableFuture<List<LocalQueue>> sendRequests(
       LockChange change, List<LocalQueue> queues) {
-    return LeaderRequests.flatMapEach(
-        LeaderRequests.partitionList(queues, LockQueuesRequest.MAX_QUEUES),
-        part ->
-            sendRequest(change, part).thenApply(response -> selectChanged(change, part, response)));
-  }
-
-  private List<LocalQueue> selectChanged(
-      LockChange change, List<LocalQueue> queues, LockQueuesResponse response) {
-    Set<Integer> changedIds = Set.copyOf(response.queueIds());
-    if (queues.stream()
-        .anyMatch(
-            queue -> !changedIds.contains(queue.getQueueId()) && mayBeWithheld(change, queue))) {
-      scheduleRebalance(change.group());
-    }
-    return queues.stream().filter(queue -> changedIds.contains(queue.getQueueId())).toList();
+    return gateway
+        .getOwners()
+        .sendToOwners(
+            queues,
+            Function.identity(),
+            (groupId, batch) ->
+                LeaderRequests.flatMapEach(
+                    LeaderRequests.partitionList(batch, LockQueuesRequest.MAX_QUEUES),
+                    part -> sendRequest(change, groupId, part)))
+        .thenApply(
+            unchanged -> {
+              if (unchanged.stream().anyMatch(queue -> mayBeWithheld(change, queue))) {
+                scheduleRebalance(change.group());
+              }
+              Set<Long> unchangedIds =
+                  unchanged.stream().map(LocalQueue::getStableId).collect(Collectors.toSet());
+              return queues.stream()
+                  .filter(queue -> !unchangedIds.contains(queue.getStableId()))
+                  .toList();
+            });
   }
 
   private static boolean mayBeWithheld(LockChange change, LocalQueue queue) {
@@ -312,13 +332,13 @@ final class LockService {
     }
   }
 
-  private CompletableFuture<LockQueuesResponse> sendRequest(
-      LockChange change, List<LocalQueue> queues) {
+  /** Returns the elements of {@code batch} whose locks have not changed. */
+  private CompletableFuture<List<Routed<LocalQueue>>> sendRequest(
+      LockChange change, int groupId, List<Routed<LocalQueue>> batch) {
     List<Integer> queueIds = new ArrayList<>();
     List<Successor> successors = new ArrayList<>();
-    long requiredMetadataVersion = 0;
-    for (LocalQueue queue : queues) {
-      requiredMetadataVersion = Math.max(requiredMetadataVersion, queue.metadata().openedVersion());
+    for (Routed<LocalQueue> routed : batch) {
+      LocalQueue queue = routed.queue();
       if (mayBeWithheld(change, queue)) {
         successors.add(new Successor(queue.getQueueId(), Handover.UNCHECKED));
       } else {
@@ -328,7 +348,7 @@ final class LockService {
     LockQueuesRequest request =
         new LockQueuesRequest(
             change.group(),
-            requiredMetadataVersion,
+            OwnerRequests.findRequiredVersion(batch),
             change.holderId(),
             change.sequence(),
             change.release(),
@@ -336,15 +356,18 @@ final class LockService {
             successors,
             /* subscriptionVersion= */ 0,
             change.isFinal(),
-            change.precedingPosition());
+            change.precedingPositions().getOrDefault(groupId, 0L));
     return gateway
-        .callLeader(new Call<>(FrameType.LOCK_QUEUES, request, LockQueuesResponse::decode))
+        .callLeader(groupId, new Call<>(FrameType.LOCK_QUEUES, request, LockQueuesResponse::decode))
         .thenApply(
             response -> {
               if (!change.release() && !response.queueIds().isEmpty() && response.position() > 0) {
-                confirmPosition(change.session(), response.position());
+                confirmPosition(change.session(), groupId, response.position());
               }
-              return response;
+              Set<Integer> changedIds = Set.copyOf(response.queueIds());
+              return batch.stream()
+                  .filter(routed -> !changedIds.contains(routed.queue().getQueueId()))
+                  .toList();
             });
   }
 
@@ -352,7 +375,7 @@ final class LockService {
    * A restarted process counts its requests from 0, so their sequences do not order a release and a
    * renewal. Whatever follows the answer to a probe was sent after {@code position} was committed.
    */
-  private static void confirmPosition(ClientSession session, long position) {
+  private static void confirmPosition(ClientSession session, int groupId, long position) {
     var _ =
         session
             .getConnection()
@@ -360,7 +383,7 @@ final class LockService {
             .thenAccept(
                 isAnswered -> {
                   if (isAnswered) {
-                    session.raisePrecedingLockPosition(position);
+                    session.raisePrecedingLockPosition(groupId, position);
                   }
                 });
   }

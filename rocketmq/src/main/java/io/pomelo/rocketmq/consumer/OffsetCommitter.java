@@ -7,7 +7,11 @@ import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.connector.cluster.ConcurrencyLimit;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocalQueue;
+import io.pomelo.connector.cluster.OwnerRequests;
+import io.pomelo.connector.cluster.OwnerRequests.BatchSender;
+import io.pomelo.connector.cluster.OwnerRequests.Routed;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest.InheritedCommit;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
 import io.pomelo.protocol.consumer.CommitOffsetsResponse;
 import io.pomelo.protocol.consumer.CommitSource;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -36,7 +41,7 @@ final class OffsetCommitter {
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(500);
 
   /** The broker may accept one client's commit and not another's, so they are not merged. */
-  private record CommitKey(int queueId, long holderId, long connectionId, boolean isStart) {}
+  private record CommitKey(long stableId, long holderId, long connectionId, boolean isStart) {}
 
   private record HolderQueue(long holderId, int queueId) {
     HolderQueue(OffsetCommit commit) {
@@ -61,29 +66,51 @@ final class OffsetCommitter {
     }
   }
 
-  private record Report(Origin origin, OffsetCommit commit, boolean isUnverified) {}
+  private record Report(Origin origin, OffsetCommit commit, boolean isUnverified) {
+    Report withQueue(LocalQueue queue) {
+      return new Report(
+          new Origin(origin.session(), origin.group(), queue, origin.source()),
+          new OffsetCommit(
+              queue.getQueueId(),
+              commit.holderId(),
+              commit.offset(),
+              commit.allowsRewind(),
+              commit.confirmsReset()),
+          isUnverified);
+    }
+  }
+
+  /** A commit in a queue that was split from that of {@code origin}. */
+  private record ChildReport(Origin origin, LocalQueue child, ServedOffsets.Handled handled) {}
 
   private static final class PendingCommits {
+    final Map<CommitKey, ChildReport> childCommits = new LinkedHashMap<>();
     final Map<CommitKey, Report> commits = new LinkedHashMap<>();
-    final Set<Integer> queueIds = new HashSet<>();
+    final Set<Long> stableIds = new HashSet<>();
     final ConcurrencyLimit operations = new ConcurrencyLimit(1);
-    long requiredMetadataVersion;
+
     boolean hasStart;
   }
 
   private final Gateway gateway;
   private final ObjLongConsumer<Origin> resetHandler;
   private final Consumer<Origin> resumptionHandler;
+  private final BiConsumer<Origin, ServedOffsets.Handled> splitHandler;
   private final PeriodicTask flushTask;
   private final Map<String, PendingCommits> pendingByGroup = new HashMap<>();
 
   /**
    * {@code resetHandler} receives the origin and the expected offset of each of the {@link
    * CommitOffsetsResponse#resetCommits}. {@code resumptionHandler} receives the origin of each
-   * resumption that the leader has answered.
+   * resumption that the leader has answered, and {@code splitHandler} each stored final commit of
+   * {@link #addChildCommits}.
    */
   OffsetCommitter(
-      Gateway gateway, ObjLongConsumer<Origin> resetHandler, Consumer<Origin> resumptionHandler) {
+      Gateway gateway,
+      ObjLongConsumer<Origin> resetHandler,
+      Consumer<Origin> resumptionHandler,
+      BiConsumer<Origin, ServedOffsets.Handled> splitHandler) {
+    this.splitHandler = splitHandler;
     this.resumptionHandler = resumptionHandler;
     this.resetHandler = resetHandler;
     this.gateway = gateway;
@@ -123,15 +150,32 @@ final class OffsetCommitter {
         false);
   }
 
+  /** Commits {@code handled} in the queues that were split from that of {@code origin}. */
+  void addChildCommits(Origin origin, ServedOffsets.Handled handled) {
+    PendingCommits pending = getPending(origin.group());
+    for (LocalQueue child : handled.listQueues(origin.queue())) {
+      pending.stableIds.add(child.getStableId());
+      pending.childCommits.put(
+          new CommitKey(
+              child.getStableId(),
+              origin.session().getHolderId(),
+              origin.source().connectionId(),
+              false),
+          new ChildReport(origin, child, handled));
+    }
+  }
+
   private void addReport(Origin origin, OffsetCommit commit, boolean isUnverified) {
     PendingCommits pending = getPending(origin.group());
-    pending.queueIds.add(commit.queueId());
+    pending.stableIds.add(origin.queue().getStableId());
     pending.hasStart |= commit.confirmsReset();
-    pending.requiredMetadataVersion =
-        Math.max(pending.requiredMetadataVersion, origin.queue().metadata().openedVersion());
+
     CommitKey key =
         new CommitKey(
-            commit.queueId(), commit.holderId(), origin.source().connectionId(), commit.isStart());
+            origin.queue().getStableId(),
+            commit.holderId(),
+            origin.source().connectionId(),
+            commit.isStart());
     // The later report replaces even a higher one, since a reset may lie between them. It also
     // moves to the end of the batch, behind the start that it follows.
     Report earlier = pending.commits.remove(key);
@@ -166,22 +210,44 @@ final class OffsetCommitter {
   CompletableFuture<List<Origin>> flushCommits(String group) {
     PendingCommits pending = getPending(group);
     List<Report> commits = List.copyOf(pending.commits.values());
+    List<ChildReport> childCommits = List.copyOf(pending.childCommits.values());
     pending.commits.clear();
-    pending.queueIds.clear();
+    pending.childCommits.clear();
+    pending.stableIds.clear();
     pending.hasStart = false;
+    OwnerRequests owners = gateway.getOwners();
+    // The parent's commit can let another member lock a child, which must find the child's commit.
     return pending.operations.submitOperation(
-        () -> {
-          List<Origin> ignored = new ArrayList<>();
-          CompletableFuture<Void> result = CompletableFuture.allOf();
-          for (List<Report> part :
-              LeaderRequests.partitionList(commits, CommitOffsetsRequest.MAX_COMMITS)) {
-            result =
-                result
-                    .thenCompose(_ -> sendCommits(group, pending.requiredMetadataVersion, part))
-                    .thenAccept(ignored::addAll);
-          }
-          return result.thenApply(_ -> ignored);
-        });
+        () ->
+            owners
+                .sendToOwners(
+                    childCommits,
+                    ChildReport::child,
+                    sendInParts((groupId, part) -> sendChildCommits(group, groupId, part)))
+                .exceptionally(_ -> List.of())
+                .thenCompose(
+                    _ ->
+                        owners.sendToOwners(
+                            commits,
+                            report -> report.origin().queue(),
+                            sendInParts((groupId, part) -> sendCommits(group, groupId, part))))
+                .thenApply(ignored -> ignored.stream().map(Report::origin).toList()));
+  }
+
+  /**
+   * Returns a sender that passes a batch to {@code sender} in order, one request's part at a time.
+   */
+  private static <T> BatchSender<T> sendInParts(BatchSender<T> sender) {
+    return (groupId, batch) -> {
+      List<Routed<T>> ignored = new ArrayList<>();
+      CompletableFuture<Void> result = CompletableFuture.allOf();
+      for (List<Routed<T>> part :
+          LeaderRequests.partitionList(batch, CommitOffsetsRequest.MAX_COMMITS)) {
+        result =
+            result.thenCompose(_ -> sender.sendBatch(groupId, part)).thenAccept(ignored::addAll);
+      }
+      return result.thenApply(_ -> ignored);
+    };
   }
 
   CompletableFuture<?> flushAllCommits() {
@@ -208,36 +274,74 @@ final class OffsetCommitter {
       String group, LocalQueue queue, Supplier<CompletableFuture<T>> read) {
     PendingCommits pending = getPending(group);
     CompletableFuture<?> commits =
-        pending.queueIds.contains(queue.getQueueId())
+        pending.stableIds.contains(queue.getStableId())
             ? flushCommits(group)
             : pending.operations.submitOperation(CompletableFuture::allOf);
     return commits.thenCompose(_ -> read.get());
   }
 
-  private CompletableFuture<List<Origin>> sendCommits(
-      String group, long metadataVersion, List<Report> reports) {
+  private CompletableFuture<List<Routed<Report>>> sendCommits(
+      String group, int groupId, List<Routed<Report>> batch) {
+    List<Report> reports =
+        batch.stream().map(routed -> routed.item().withQueue(routed.queue())).toList();
     CommitOffsetsRequest request =
         new CommitOffsetsRequest(
             group,
-            metadataVersion,
+            OwnerRequests.findRequiredVersion(batch),
             reports.stream().map(Report::commit).toList(),
             reports.stream().map(report -> report.origin().source()).toList(),
             IntStream.range(0, reports.size())
                 .filter(index -> reports.get(index).isUnverified())
                 .boxed()
-                .toList());
-    return gateway
-        .callLeader(new Call<>(FrameType.COMMIT_OFFSETS, request, CommitOffsetsResponse::decode))
+                .toList(),
+            List.of());
+    return sendRequest(groupId, request)
         .thenApply(
             response -> {
               reports.stream()
                   .filter(report -> report.commit().isResumption())
                   .forEach(report -> resumptionHandler.accept(report.origin()));
               reportResets(reports, response.resetCommits());
-              return response.ignoredIndexes().stream()
-                  .map(index -> reports.get(index).origin())
-                  .toList();
+              return response.ignoredIndexes().stream().map(batch::get).toList();
             });
+  }
+
+  private CompletableFuture<List<Routed<ChildReport>>> sendChildCommits(
+      String group, int groupId, List<Routed<ChildReport>> batch) {
+    List<InheritedCommit> commits = new ArrayList<>();
+    for (Routed<ChildReport> routed : batch) {
+      ServedOffsets.Handled handled = routed.item().handled();
+      commits.add(
+          new InheritedCommit(
+              routed.queue().getQueueId(),
+              handled.startOffset(),
+              handled.endOffset(),
+              handled.isFinal(),
+              routed.item().origin().source()));
+    }
+    return sendRequest(
+            groupId,
+            new CommitOffsetsRequest(
+                group,
+                OwnerRequests.findRequiredVersion(batch),
+                List.of(),
+                List.of(),
+                List.of(),
+                commits))
+        .thenApply(
+            _ -> {
+              batch.stream()
+                  .map(Routed::item)
+                  .filter(report -> report.handled().isFinal())
+                  .forEach(report -> splitHandler.accept(report.origin(), report.handled()));
+              return List.of();
+            });
+  }
+
+  private CompletableFuture<CommitOffsetsResponse> sendRequest(
+      int groupId, CommitOffsetsRequest request) {
+    return gateway.callLeader(
+        groupId, new Call<>(FrameType.COMMIT_OFFSETS, request, CommitOffsetsResponse::decode));
   }
 
   /** A response names only holders, so a refusal is attributed to the holder's first report. */
@@ -265,7 +369,7 @@ final class OffsetCommitter {
   private boolean flushIdleGroups() {
     pendingByGroup
         .values()
-        .removeIf(pending -> pending.commits.isEmpty() && pending.operations.isIdle());
+        .removeIf(pending -> pending.stableIds.isEmpty() && pending.operations.isIdle());
     Map.copyOf(pendingByGroup)
         .forEach(
             (group, pending) -> {

@@ -8,6 +8,7 @@ import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.connector.cluster.MessageReader;
 import io.pomelo.connector.cluster.OffsetBases;
+import io.pomelo.connector.cluster.OwnerRequests;
 import io.pomelo.connector.message.StoreLocation;
 import io.pomelo.connector.request.Failures;
 import io.pomelo.protocol.ErrorCode;
@@ -38,8 +39,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 
 /** Reads, commits and resets the offsets of consumer groups, and reads those of queues. */
@@ -64,7 +65,7 @@ final class OffsetService {
   private final BroadcastStarts broadcastStarts;
   private final ClientOffsets clientOffsets = new ClientOffsets();
   private final RestoredOffsets restoredOffsets;
-  private IntConsumer resetListener = _ -> {};
+  private Consumer<LocalQueue> resetListener = _ -> {};
 
   OffsetService(
       Gateway gateway,
@@ -79,7 +80,11 @@ final class OffsetService {
     firstOffsets = new FirstOffsets(gateway, sessions, reader);
     tracker =
         new OffsetTracker(
-            gateway, clientOffsets, maxPositionCount, queueId -> resetListener.accept(queueId));
+            gateway,
+            clientOffsets,
+            maxPositionCount,
+            queue -> resetListener.accept(queue),
+            sessions::requestRebalance);
     committer = tracker.getCommitter();
     restoredOffsets = new RestoredOffsets(gateway, reader, tracker);
   }
@@ -92,8 +97,8 @@ final class OffsetService {
     return restoredOffsets;
   }
 
-  /** {@code listener} receives the id of each queue in which a client has to be told of a reset. */
-  void setResetListener(IntConsumer listener) {
+  /** {@code listener} receives each queue in which a client has to be told of a reset. */
+  void setResetListener(Consumer<LocalQueue> listener) {
     resetListener = listener;
   }
 
@@ -108,8 +113,7 @@ final class OffsetService {
         request ->
             gateway
                 .applyToQueue(
-                    request.getTopic(),
-                    request.getLong("queueId"),
+                    request.getQueue(),
                     (queue, _) -> reader.findFirstSince(queue, 0),
                     Optional.<StoreLocation>empty())
                 .thenApply(
@@ -119,8 +123,8 @@ final class OffsetService {
   }
 
   /**
-   * Applies {@code plan}, whose part in this broker group is {@code offsets}. Each connected member
-   * learns of it from its next pull of a queue.
+   * Applies {@code plan}, whose part on the brokers of this node is {@code offsets}. Each connected
+   * member learns of it from its next pull of a queue.
    */
   CompletableFuture<?> resetOffsets(
       ResetPlan plan, Map<LocalQueue, Long> offsets, boolean hasSubscription) {
@@ -169,27 +173,34 @@ final class OffsetService {
                 () -> queues.forEach(queue -> tracker.sendReset(member, group, queue)));
       }
     }
-    queues.forEach(queue -> resetListener.accept(queue.getQueueId()));
+    queues.forEach(resetListener);
   }
 
-  private CompletableFuture<Void> storeReset(ResetPlan plan, Set<LocalQueue> localQueues) {
-    // Committing offset 0 changes no progress, but creates a missing subscription.
-    CommitOffsetsRequest creation =
-        new CommitOffsetsRequest(
-            plan.consumerGroup(),
-            localQueues.stream()
-                .mapToLong(queue -> queue.metadata().openedVersion())
-                .max()
-                .orElseThrow(),
-            List.of(
-                new OffsetCommit(
-                    localQueues.iterator().next().getQueueId(),
-                    CommitOffsetsRequest.NO_HOLDER,
-                    0,
-                    false,
-                    false)));
+  private CompletableFuture<Void> storeReset(ResetPlan plan, Set<LocalQueue> queues) {
     return gateway
-        .callLeader(new Call<>(FrameType.COMMIT_OFFSETS, creation, CommitOffsetsResponse::decode))
+        .getOwners()
+        .sendToOwners(
+            List.copyOf(queues),
+            Function.identity(),
+            (groupId, batch) -> {
+              // Committing offset 0 changes no progress, but creates a missing subscription.
+              CommitOffsetsRequest creation =
+                  new CommitOffsetsRequest(
+                      plan.consumerGroup(),
+                      OwnerRequests.findRequiredVersion(batch),
+                      List.of(
+                          new OffsetCommit(
+                              batch.getFirst().queue().getQueueId(),
+                              CommitOffsetsRequest.NO_HOLDER,
+                              0,
+                              false,
+                              false)));
+              return gateway
+                  .callLeader(
+                      groupId,
+                      new Call<>(FrameType.COMMIT_OFFSETS, creation, CommitOffsetsResponse::decode))
+                  .thenApply(_ -> List.of());
+            })
         .thenCompose(
             _ -> new SubscriptionReset(new LeaderRequests(gateway.getCluster()), plan).applyPlan());
   }
@@ -206,8 +217,7 @@ final class OffsetService {
     ClientSession session = sessions.getSession(request);
     return gateway
         .applyToQueue(
-            request.getTopic(),
-            request.getLong("queueId"),
+            request.getQueue(),
             (queue, base) -> readStartOffset(request, session, queue, base),
             createResponse(0))
         .whenComplete(
@@ -287,9 +297,9 @@ final class OffsetService {
 
   /** Keeps a reset that has arrived during the query. */
   private void setStateIfAbsent(Origin origin, ClientOffsets.State state) {
-    int queueId = origin.queue().getQueueId();
-    if (clientOffsets.findState(origin.session(), origin.group(), queueId) == null) {
-      clientOffsets.setState(origin.session(), origin.group(), queueId, state);
+
+    if (clientOffsets.findState(origin.session(), origin.group(), origin.queue()) == null) {
+      clientOffsets.setState(origin.session(), origin.group(), origin.queue(), state);
     }
   }
 
@@ -307,8 +317,7 @@ final class OffsetService {
           ResponseCode.INVALID_PARAMETER, "commitOffset " + offset + " is negative");
     }
     return gateway.applyToQueue(
-        request.getTopic(),
-        request.getLong("queueId"),
+        request.getQueue(),
         (queue, base) -> {
           Origin origin = new Origin(session, group, queue, request.getHeader().opaque());
           long queueOffset = OffsetBases.subtractBase(offset, base);
@@ -358,8 +367,7 @@ final class OffsetService {
     record Result(long base, long offset) {}
     return gateway
         .applyToQueue(
-            request.getTopic(),
-            request.getLong("queueId"),
+            request.getQueue(),
             (queue, base) -> query.apply(queue).thenApply(offset -> new Result(base, offset)),
             new Result(0, 0))
         .thenApply(
@@ -422,8 +430,7 @@ final class OffsetService {
     ClientSession session = sessions.getSession(request);
     return gateway
         .applyToQueue(
-            request.getTopic(),
-            request.getLong("queueId"),
+            request.getQueue(),
             (queue, base) -> {
               tracker.recordRangeQuery(session, queue);
               return gateway

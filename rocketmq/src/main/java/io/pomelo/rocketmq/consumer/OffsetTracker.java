@@ -4,7 +4,9 @@ import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
+import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Queried;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Replaying;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Reset;
@@ -21,7 +23,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,12 @@ final class OffsetTracker {
    */
   private static final long MAX_REPLAY_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+  /**
+   * Bounds the time for which the gaps of a split queue keep its offset, and thus its children,
+   * behind.
+   */
+  private static final Duration GAP_COMMIT_WAIT = Duration.ofSeconds(1);
+
   /** Has the position of requests that name no consumer group. */
   private static final String NO_GROUP = "";
 
@@ -64,23 +72,32 @@ final class OffsetTracker {
   private final ClientOffsets clientOffsets;
   private final ClientPositions positions;
   private final OffsetCommitter committer;
-  private final IntConsumer resetListener;
+  private final Consumer<LocalQueue> resetListener;
+  private final Consumer<String> rebalancer;
   private final Map<String, Integer> runningResetCountsByGroup = new HashMap<>();
   private final Map<ResetRecipient, Map<MessageQueue, Long>> unsentResets = new HashMap<>();
 
-  /** {@code resetListener} receives the id of each queue in which a client has to be moved. */
+  /**
+   * {@code resetListener} receives each queue in which a client has to be moved, and {@code
+   * rebalancer} each group that may lock further queues.
+   */
   OffsetTracker(
       Gateway gateway,
       ClientOffsets clientOffsets,
       long maxPositionCount,
-      IntConsumer resetListener) {
+      Consumer<LocalQueue> resetListener,
+      Consumer<String> rebalancer) {
+    this.rebalancer = rebalancer;
     this.gateway = gateway;
     this.clientOffsets = clientOffsets;
     this.resetListener = resetListener;
     positions = new ClientPositions(maxPositionCount);
     committer =
         new OffsetCommitter(
-            gateway, this::handleRefusal, origin -> getPosition(origin).isResuming = false);
+            gateway,
+            this::handleRefusal,
+            origin -> getPosition(origin).isResuming = false,
+            this::completeSplit);
   }
 
   OffsetCommitter getCommitter() {
@@ -91,7 +108,7 @@ final class OffsetTracker {
   void recordQuery(Origin origin) {
     clearState(origin);
     Position position = getPosition(origin);
-    position.openedVersion = origin.queue().metadata().openedVersion();
+    position.stableId = origin.queue().getStableId();
     position.reportedOffset = -1;
     position.hasQueried = true;
     position.isResuming = false;
@@ -100,7 +117,7 @@ final class OffsetTracker {
 
   /**
    * Makes the next pulls omit what is acknowledged above the queried offset. A replay of those
-   * messages could end before the key's later ones in another queue, or in a native successor.
+   * messages could end before the key's later ones.
    */
   void recordProgress(Origin origin, QueueProgress progress) {
     getPosition(origin).queriedProgress = progress.ranges().isEmpty() ? null : progress;
@@ -151,7 +168,7 @@ final class OffsetTracker {
   /** Notes a query for the queue's lowest offset, with which a client validates each seek. */
   void recordRangeQuery(ClientSession session, LocalQueue queue) {
     Position position = positions.getPosition(session, NO_GROUP, queue);
-    position.openedVersion = queue.metadata().openedVersion();
+    position.stableId = queue.getStableId();
     position.requestedNanos = OptionalLong.of(gateway.getMonotonicNanos());
     position.hasQueried = true;
   }
@@ -228,34 +245,62 @@ final class OffsetTracker {
   }
 
   /**
-   * Returns whether the client may lock {@code queue}. If it has lost a sealed queue unknowingly,
-   * and its group has advanced, the successors may be running. It must discard its buffer first.
+   * Returns whether the client may lock {@code queue}. If it has lost the lock unknowingly, others
+   * may be running the keys that its buffer has from before a split. It must discard that first.
    */
   CompletableFuture<Boolean> admitLock(ClientSession session, String group, LocalQueue queue) {
-    if (!queue.metadata().isSealed()) {
+    if (!queue.metadata().isSealed() && !gateway.getQueues().getTopicOf(queue).mayHaveSplits()) {
       return CompletableFuture.completedFuture(true);
     }
     Position position = positions.getPosition(session, group, queue);
     long nowNanos = gateway.getMonotonicNanos();
-    if (nowNanos - position.lockedNanos.orElse(nowNanos) <= MAX_RENEWAL_INTERVAL_NANOS) {
-      return CompletableFuture.completedFuture(
-          nowNanos - position.discardDeadlineNanos.orElse(nowNanos) >= 0);
+    if (nowNanos - position.discardDeadlineNanos.orElse(nowNanos) < 0) {
+      return CompletableFuture.completedFuture(false);
+    }
+    if (position.lockedNanos.isPresent()
+        && nowNanos - position.lockedNanos.getAsLong() <= MAX_RENEWAL_INTERVAL_NANOS) {
+      return CompletableFuture.completedFuture(true);
     }
     return gateway
         .readOffsets(queue, group)
-        .thenApply(
-            state -> {
-              if (state.offsets().watermark() <= position.reportedOffset) {
-                return true;
-              }
-              position.lockedNanos = OptionalLong.empty();
-              position.discardDeadlineNanos =
-                  OptionalLong.of(gateway.getMonotonicNanos() + BUFFER_DISCARD_NANOS);
-              moveClient(session, group, queue, state.offsets().watermark());
-              sendReset(session, group, queue);
-              return false;
-            })
+        .thenCompose(
+            state ->
+                findOutdatedBuffer(session, group, queue, state)
+                    .thenApply(
+                        isOutdated -> {
+                          if (isOutdated) {
+                            position.lockedNanos = OptionalLong.empty();
+                            position.discardDeadlineNanos =
+                                OptionalLong.of(gateway.getMonotonicNanos() + BUFFER_DISCARD_NANOS);
+                            moveClient(
+                                session, group, queue, Math.max(0, state.offsets().watermark()));
+                            sendReset(session, group, queue);
+                          }
+                          return !isOutdated;
+                        }))
         .exceptionally(_ -> false);
+  }
+
+  /** Without the client's report, only this connection's lock shows that it may have a buffer. */
+  private CompletableFuture<Boolean> findOutdatedBuffer(
+      ClientSession session, String group, LocalQueue queue, GetOffsetsResponse state) {
+    long sharedEndOffset =
+        queue.metadata().isSealed()
+            ? state.offsets().watermark()
+            : state.ancestry().lastSplitOffset();
+    if (state.isLocked() || sharedEndOffset <= 0) {
+      return CompletableFuture.completedFuture(false);
+    }
+    Position position = positions.getPosition(session, group, queue);
+    if (position.lockedNanos.isPresent()) {
+      return CompletableFuture.completedFuture(position.reportedOffset < sharedEndOffset);
+    }
+    return ConsumerReport.fetchOffsets(session, group, queue.topic().name())
+        .thenCombine(
+            gateway.getOffsetBases().loadBase(queue),
+            (offsets, base) ->
+                offsets.getOrDefault(queue.toMessageQueue(), Long.MAX_VALUE)
+                    < base + sharedEndOffset);
   }
 
   private void addPushCommit(Origin origin, Position position, long holderId, long offset) {
@@ -273,7 +318,8 @@ final class OffsetTracker {
     continueSkipping(pull, position);
     if (!position.belongsTo(pull.getQueue())) {
       clearState(origin);
-      position.openedVersion = pull.getQueue().metadata().openedVersion();
+      position.served = null;
+      position.stableId = pull.getQueue().getStableId();
       // Any other offset was obtained through another node.
       if (pull.getOffset() > 0
           && (pull.getOffset() == position.requestedOffset
@@ -302,6 +348,19 @@ final class OffsetTracker {
     position.isPushConsumer = pull.isFromPushConsumer();
     pauseReplay(origin, pull, position);
     position.requestedOffset = pull.getOffset();
+    HashRange hashRange = pull.getQueue().metadata().hashRange();
+    if (position.served == null) {
+      position.served = new ServedOffsets(hashRange, pull.getOffset());
+    }
+    position.served.recordPull(hashRange, pull.getOffset());
+    // A client commits the offsets after its last message only at a response that finds its buffer
+    // empty.
+    if (commitOffset >= 0
+        && commitOffset < pull.getOffset()
+        && !position.served.endsWithMessage()
+        && gateway.getQueues().getTopicOf(pull.getQueue()).mayHaveSplits()) {
+      pull.limitWait(GAP_COMMIT_WAIT);
+    }
     position.requestedNanos = OptionalLong.of(pull.getArrivalNanos());
     if (position.reportedOffset < 0 && position.hasQueried) {
       position.reportedOffset = pull.getOffset();
@@ -378,6 +437,9 @@ final class OffsetTracker {
         position.skippedRangeCheck = new SkippedRangeCheck(position);
       }
       position.nextOffset = pull.getOffset();
+      if (position.served != null && position.requestedNanos.orElse(0) == pull.getArrivalNanos()) {
+        position.served.recordResponse(pull.getOffset(), pull.getDeliveredEndOffset());
+      }
     }
   }
 
@@ -432,7 +494,7 @@ final class OffsetTracker {
     position.isMovedByRefusal = false;
     position.skippedFromOffset = -1;
     clientOffsets.setState(
-        session, group, queue.getQueueId(), new Reset(offset, false, gateway.getMonotonicNanos()));
+        session, group, queue, new Reset(offset, false, gateway.getMonotonicNanos()));
   }
 
   /** Withholds the group's resets from its clients until {@code end} has completed. */
@@ -460,7 +522,7 @@ final class OffsetTracker {
 
   private @Nullable Reset findUnannouncedReset(
       ClientSession session, String group, LocalQueue queue) {
-    return clientOffsets.findState(session, group, queue.getQueueId()) instanceof Reset reset
+    return clientOffsets.findState(session, group, queue) instanceof Reset reset
             && !reset.isAnnounced()
             && !runningResetCountsByGroup.containsKey(group)
         ? reset
@@ -471,7 +533,7 @@ final class OffsetTracker {
   OptionalLong takeResetOffset(ClientSession session, String group, LocalQueue queue) {
     Reset reset = findUnannouncedReset(session, group, queue);
     if (reset != null) {
-      clientOffsets.setState(session, group, queue.getQueueId(), reset.toAnnounced());
+      clientOffsets.setState(session, group, queue, reset.toAnnounced());
       return OptionalLong.of(reset.offset());
     }
     return OptionalLong.empty();
@@ -562,7 +624,7 @@ final class OffsetTracker {
       clientOffsets.setState(
           origin.session(),
           origin.group(),
-          origin.queue().getQueueId(),
+          origin.queue(),
           new Replaying(
               position.reportedOffset,
               Math.max(position.reportedOffset, position.requestedOffset),
@@ -572,7 +634,10 @@ final class OffsetTracker {
     }
   }
 
-  /** Returns false if {@code offset} may predate a reset. */
+  /**
+   * Returns false if {@code offset} may predate a reset. Otherwise commits it in the queue's new
+   * children.
+   */
   private boolean admitCommit(Origin origin, Position position, long offset) {
     position.reportedOffset = offset;
     State state = findState(origin);
@@ -584,7 +649,25 @@ final class OffsetTracker {
       }
       clearState(origin);
     }
-    return !(state instanceof Reset);
+    if (state instanceof Reset) {
+      return false;
+    }
+    ServedOffsets.Handled handled =
+        position.served == null || !position.belongsTo(origin.queue())
+            ? null
+            : position.served.findHandled(origin.queue().metadata().hashRange(), offset);
+    if (handled != null) {
+      committer.addChildCommits(origin, handled);
+    }
+    return true;
+  }
+
+  private void completeSplit(Origin origin, ServedOffsets.Handled handled) {
+    ServedOffsets served = getPosition(origin).served;
+    if (served != null) {
+      served.completeSplit(handled);
+    }
+    rebalancer.accept(origin.group());
   }
 
   /** Handles a reset that was made with the native protocol, or through another node. */
@@ -597,7 +680,7 @@ final class OffsetTracker {
     if (isUnknownReset && origin.session().findConsumer(origin.group()) != null) {
       moveClient(origin.session(), origin.group(), origin.queue(), expectedOffset);
       getPosition(origin).isMovedByRefusal = true;
-      resetListener.accept(origin.queue().getQueueId());
+      resetListener.accept(origin.queue());
     }
   }
 
@@ -610,10 +693,10 @@ final class OffsetTracker {
   }
 
   private @Nullable State findState(Origin origin) {
-    return clientOffsets.findState(origin.session(), origin.group(), origin.queue().getQueueId());
+    return clientOffsets.findState(origin.session(), origin.group(), origin.queue());
   }
 
   private void clearState(Origin origin) {
-    clientOffsets.clearState(origin.session(), origin.group(), origin.queue().getQueueId());
+    clientOffsets.clearState(origin.session(), origin.group(), origin.queue());
   }
 }

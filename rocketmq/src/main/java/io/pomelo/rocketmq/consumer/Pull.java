@@ -38,12 +38,13 @@ final class Pull extends CompletableFuture<RemotingResponse> {
 
   private final ClientSession session;
   private final String group;
-  private final LocalQueue queue;
+  private LocalQueue queue;
   private final long offsetBase;
   private final PullFilters.Source filterSource;
   private final long subscriptionVersion;
   private final boolean isFromPushConsumer;
   private final boolean isLitePull;
+  private final boolean namesBroker;
   private final int maxCount;
   private final int maxBytes;
   private final long arrivalNanos;
@@ -58,6 +59,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   private boolean isDelayedByClient;
   private boolean isAtReservedMessage;
   private boolean isWithheld;
+  private @Nullable Duration deferral;
 
   /** The next pull that waits in the same {@link QueueTail}. */
   @Nullable Pull nextWaiting;
@@ -79,6 +81,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
     group = consumer == null ? request.getGroup() : consumer.groupName();
     isFromPushConsumer = isFromPushConsumer(request, session);
     isLitePull = isLitePull(request);
+    namesBroker = !request.getBrokerName().isEmpty();
     subscriptionVersion = request.getLong("subVersion", 0);
     this.offsetBase = offsetBase;
     this.offset = offset;
@@ -129,6 +132,31 @@ final class Pull extends CompletableFuture<RemotingResponse> {
 
   LocalQueue getQueue() {
     return queue;
+  }
+
+  /** Continues with the same queue in newer metadata. */
+  void setQueue(LocalQueue queue) {
+    this.queue = queue;
+  }
+
+  /** Returns whether the client names the broker, so that the nodes of any group can serve it. */
+  boolean namesBroker() {
+    return namesBroker;
+  }
+
+  /** Shortens the wait of a long poll to at most {@code maxWait}. */
+  void limitWait(Duration maxWait) {
+    deadlineNanos = arrivalNanos + Math.min(deadlineNanos - arrivalNanos, maxWait.toNanos());
+  }
+
+  /** Makes the client continue at {@code nextOffset} after {@code delay}, without a message. */
+  void deferTo(long nextOffset, Duration delay) {
+    offset = nextOffset;
+    deferral = delay;
+  }
+
+  @Nullable Duration getDeferral() {
+    return deferral;
   }
 
   /** Returns the current filter. A subscription can change while its pull waits. */

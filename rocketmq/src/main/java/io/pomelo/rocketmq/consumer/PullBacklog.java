@@ -50,7 +50,8 @@ final class PullBacklog {
   long recordResponse(Pull pull, long endOffset) {
     CursorId id = new CursorId(pull.getSession(), new GroupQueue(pull.getGroup(), pull.getQueue()));
     long nowNanos = gateway.getMonotonicNanos();
-    if (pull.getOffset() >= endOffset) {
+    // Slower sends to this group would not help a consumer of another one.
+    if (pull.getOffset() >= endOffset || pull.getQueue().getGroupId() != gateway.getGroupId()) {
       cursors.remove(id);
       return 0;
     }

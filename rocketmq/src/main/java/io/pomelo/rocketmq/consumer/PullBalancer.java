@@ -2,6 +2,7 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.connector.cluster.BrokerDirectory;
+import io.pomelo.connector.cluster.BrokerNames;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.protocol.node.NodeRole;
@@ -13,8 +14,9 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * Moves push consumers to the followers while the master is busy, which leaves its thread to sends.
- * They return when traffic is light, because a client needs a route query to leave a dead node.
+ * Moves push consumers to the followers of each queue's owner while the master is busy, which
+ * leaves its thread to sends. They return when traffic is light, because a client needs a route
+ * query to leave a dead node.
  */
 final class PullBalancer {
   static final int MASTER_ID = 0;
@@ -57,16 +59,31 @@ final class PullBalancer {
    * Counts a response of {@code deliveredCount} messages, and returns the broker id that it should
    * suggest.
    */
-  int selectBrokerId(LocalQueue queue, int deliveredCount, long lagMs) {
+  int selectBrokerId(Pull pull, int deliveredCount, long lagMs) {
     messageCount += deliveredCount;
     measurement.ensureScheduled();
     if (lagMs > MIN_MASTER_LAG_MS && lagMs < MAX_MASTER_LAG_MS) {
       return MASTER_ID;
     }
+    if (remainingHoldCount == 0) {
+      return MASTER_ID;
+    }
+    LocalQueue queue = pull.getQueue();
+    int firstId =
+        BrokerNames.getFirstBrokerId(
+            gateway.getMetadata(), queue.getHomeGroupId(), queue.getGroupId());
+    if (firstId != MASTER_ID && !pull.namesBroker()) {
+      return MASTER_ID;
+    }
     // All groups read a queue from one node, which converts each message once.
-    return remainingHoldCount > 0 && !followerIds.isEmpty()
-        ? followerIds.get(queue.getQueueId() % followerIds.size())
-        : MASTER_ID;
+    if (queue.getGroupId() != gateway.getGroupId()) {
+      // That node's response selects a follower that is current.
+      int followerCount = gateway.getMetadata().listGroupNodes(queue.getGroupId()).size() - 1;
+      return firstId + (followerCount > 0 ? 1 + queue.getQueueId() % followerCount : 0);
+    }
+    return followerIds.isEmpty()
+        ? MASTER_ID
+        : firstId + followerIds.get(queue.getQueueId() % followerIds.size());
   }
 
   private boolean measureLoad() {

@@ -7,6 +7,7 @@ import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.connector.cluster.LocatedMessage;
+import io.pomelo.connector.cluster.MessageReader;
 import io.pomelo.connector.message.EncodedMessage;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.consumer.CloseStreamRequest;
@@ -29,8 +30,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the queues whose end some consumer has reached, on one delivery stream from the local
- * replica. Each new message crosses from the replica thread and is converted once, however many
+ * Follows the queues whose end some consumer has reached, on one delivery stream from a replica of
+ * their broker group. Each new message crosses from the replica and is converted once, however many
  * groups pull it, and a pull that finds or awaits it here costs that thread nothing.
  */
 final class PullCache implements NodeListener {
@@ -47,8 +48,19 @@ final class PullCache implements NodeListener {
   /** The heap objects of a cached message, besides its bytes. */
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
 
+  /** The memory that the caches of all broker groups share. */
+  static final class Budget {
+    private long freeBytes;
+
+    Budget(long maxBytes) {
+      freeBytes = maxBytes;
+    }
+  }
+
   private final Gateway gateway;
-  private final long maxBytes;
+  private final MessageReader reader;
+  private final int groupId;
+  private final Budget budget;
   private final Consumer<Pull> messageListener;
   private final Consumer<Pull> failureListener;
   private final PeriodicTask sweepTask;
@@ -58,6 +70,7 @@ final class PullCache implements NodeListener {
   private final ArrayDeque<QueueTail> evictionOrder = new ArrayDeque<>();
 
   private long cachedBytes;
+  private int nodeId;
   private int addedSinceSweepCount;
   private int streamId = NO_STREAM;
   private int lastStreamId;
@@ -69,40 +82,76 @@ final class PullCache implements NodeListener {
    */
   PullCache(
       Gateway gateway,
-      long maxBytes,
+      MessageReader reader,
+      int groupId,
+      Budget budget,
       Consumer<Pull> messageListener,
       Consumer<Pull> failureListener) {
     this.gateway = gateway;
-    this.maxBytes = maxBytes;
+    this.reader = reader;
+    this.groupId = groupId;
+    this.budget = budget;
     this.messageListener = messageListener;
     this.failureListener = failureListener;
     sweepTask = new PeriodicTask(gateway.getRuntime(), SWEEP_INTERVAL, this::sweepTails);
     gateway.getCluster().getConnections().addListener(this);
   }
 
-  @Nullable QueueTail findTail(int queueId) {
-    return tailsByQueueId.get(queueId);
+  @Nullable QueueTail findTail(LocalQueue queue) {
+    QueueTail tail = tailsByQueueId.get(queue.getQueueId());
+    return tail != null && tail.matchesQueue(queue) ? tail : null;
   }
 
-  /** Returns the queue's tail. A new one starts at the end of {@code offsets}. */
-  QueueTail followQueue(LocalQueue queue, QueueDescription offsets) {
-    QueueTail tail = findTail(queue.getQueueId());
+  /** Follows {@code queue}, from the end of {@code offsets} unless it has a tail. */
+  void followQueue(LocalQueue queue, QueueDescription offsets) {
+    QueueTail tail = findTail(queue);
     if (tail == null) {
+      QueueTail outdated = tailsByQueueId.get(queue.getQueueId());
+      if (outdated != null) {
+        // Entries in transit do not show the hash range for which they were selected.
+        endStream(streamId);
+      }
       if (streamId == NO_STREAM) {
         openStream();
       }
       tail = new QueueTail(queue, offsets.endOffset());
-
       tailsByQueueId.put(queue.getQueueId(), tail);
       updateStream(List.of(), List.of(new StreamQueue(queue.getQueueId(), 0, offsets.endOffset())));
+      verifyTail(tail);
       sweepTask.ensureScheduled();
     }
     tail.recordLeaderOffsets(offsets);
-    return tail;
+  }
+
+  /**
+   * A later split or move ends the stream. An earlier one would leave a tail that lacks keys, so
+   * pulls wait until the replica has confirmed the range.
+   */
+  private void verifyTail(QueueTail tail) {
+    if (!gateway.getMetadata().getShards().isEnabled()) {
+      tail.markVerified();
+      return;
+    }
+    LocalQueue queue = tail.getQueue();
+    var _ =
+        reader
+            .checkReplica(nodeId, queue)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure == null) {
+                    tail.markVerified();
+                  } else if (tailsByQueueId.remove(queue.getQueueId(), tail)) {
+                    updateStream(List.of(queue.getQueueId()), List.of());
+                  }
+                  tail.drainWaitingPulls(failure == null ? messageListener : failureListener);
+                });
   }
 
   @Override
-  public void onPush(int nodeId, FrameType type, ByteBuf body) {
+  public void onPush(int senderId, FrameType type, ByteBuf body) {
+    if (senderId != nodeId) {
+      return;
+    }
     if (type == FrameType.DELIVER && body.readInt() == streamId) {
       addEntries(body);
     } else if (type == FrameType.STREAM_CLOSED) {
@@ -111,8 +160,8 @@ final class PullCache implements NodeListener {
   }
 
   @Override
-  public void onDisconnected(int nodeId) {
-    if (nodeId == gateway.getNodeId()) {
+  public void onDisconnected(int disconnectedId) {
+    if (disconnectedId == nodeId) {
       endStream(streamId);
     }
   }
@@ -120,13 +169,16 @@ final class PullCache implements NodeListener {
   private void openStream() {
     int openedId = ++lastStreamId;
     streamId = openedId;
+    nodeId = gateway.selectReplicaNode(groupId);
     spentCreditBytes = 0;
     var _ =
         gateway
-            .callLocalReplica(
+            .callNode(
+                nodeId,
                 Call.withEmptyResponse(
                     FrameType.OPEN_STREAM,
-                    new OpenStreamRequest(openedId, FetchRequest.NO_MEMBERSHIP, CREDIT_BYTES)))
+                    new OpenStreamRequest(openedId, FetchRequest.NO_MEMBERSHIP, CREDIT_BYTES)),
+                gateway.getCluster().getRequestTimeout())
             .whenComplete(
                 (_, failure) -> {
                   if (failure != null) {
@@ -151,12 +203,12 @@ final class PullCache implements NodeListener {
     List<QueueTail> tails = List.copyOf(tailsByQueueId.values());
     tailsByQueueId.clear();
     evictionOrder.clear();
-    cachedBytes = 0;
+    addCachedBytes(-cachedBytes);
     tails.forEach(tail -> tail.drainWaitingPulls(failureListener));
   }
 
   private void sendOneWay(FrameType type, Encodable body) {
-    gateway.getCluster().getConnections().sendOneWay(gateway.getNodeId(), type, body);
+    gateway.getCluster().getConnections().sendOneWay(nodeId, type, body);
   }
 
   private void addEntries(ByteBuf body) {
@@ -180,7 +232,7 @@ final class PullCache implements NodeListener {
       tail.drainWaitingPulls(wokenPulls::add);
     }
     wokenPulls.forEach(messageListener);
-    while (cachedBytes > maxBytes) {
+    while (budget.freeBytes < 0 && !evictionOrder.isEmpty()) {
       evictMessage();
     }
     if (spentCreditBytes >= CREDIT_BYTES / 4) {
@@ -191,12 +243,18 @@ final class PullCache implements NodeListener {
   private void addMessage(QueueTail tail, EncodedMessage message) {
     tail.addMessage(message);
     evictionOrder.add(tail);
-    cachedBytes += message.getBytes().length + MESSAGE_OVERHEAD_BYTES;
+    addCachedBytes(message.getBytes().length + MESSAGE_OVERHEAD_BYTES);
     addedSinceSweepCount++;
   }
 
   private void evictMessage() {
-    cachedBytes -= evictionOrder.remove().evictMessage().getBytes().length + MESSAGE_OVERHEAD_BYTES;
+    addCachedBytes(
+        -evictionOrder.remove().evictMessage().getBytes().length - MESSAGE_OVERHEAD_BYTES);
+  }
+
+  private void addCachedBytes(long byteCount) {
+    cachedBytes += byteCount;
+    budget.freeBytes -= byteCount;
   }
 
   /** Ends expired waits, and drops the messages and unused tails of the previous interval. */

@@ -107,7 +107,7 @@ final class PullFilters {
     ConsumerData consumer = pull.getSession().findConsumer(pull.getGroup());
     Set<FilterExpression> expressions =
         consumer == null || (own != null && consumer.isClustering())
-            ? sessions.getExpressions(pull.getGroup(), pull.getQueue().topic())
+            ? sessions.getExpressions(pull.getGroup(), pull.getQueue())
             : Set.of();
     if (expressions.size() < 2) {
       return new PullFilter(delivered, PullFilter.NO_MESSAGES, conditionLength);

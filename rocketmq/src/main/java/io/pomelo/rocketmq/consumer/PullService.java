@@ -1,6 +1,7 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.cluster.RequestException;
+import io.pomelo.connector.cluster.BrokerDirectory;
 import io.pomelo.connector.cluster.ConcurrencyLimit;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocalQueue;
@@ -10,11 +11,11 @@ import io.pomelo.connector.cluster.MessageReader;
 import io.pomelo.connector.cluster.MessageReader.FetchedRange;
 import io.pomelo.connector.cluster.OffsetBases;
 import io.pomelo.connector.message.EncodedMessage;
+import io.pomelo.connector.message.HostAddress;
 import io.pomelo.connector.request.Failures;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
-import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.rocketmq.consumer.ClientPositions.Position;
 import io.pomelo.rocketmq.consumer.RestoredOffsets.ResolvedOffset;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
@@ -28,7 +29,9 @@ import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.SessionRegistry;
 import io.pomelo.rocketmq.session.TopicFilter;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -39,9 +42,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves pulls from the {@link PullCache}, or else from the local replica after the leader has
- * confirmed their offset. A client adopts whatever offset a response names, so only the leader's
- * answer may declare one invalid.
+ * Serves pulls from the {@link PullCache}, or else from a replica of the queue's owner after the
+ * leader has confirmed their offset. A client adopts whatever offset a response names, so only the
+ * leader's answer may declare one invalid.
  */
 final class PullService {
   private static final int COMMIT_OFFSET_FLAG = 1;
@@ -65,9 +68,11 @@ final class PullService {
   private final SessionRegistry sessions;
   private final MessageReader reader;
   private final OffsetService offsets;
+  private final BrokerDirectory brokers;
   private final PullBalancer balancer;
   private final long maxPullCount;
-  private final PullCache cache;
+  private final PullCache.Budget cacheBudget;
+  private final Map<Integer, PullCache> cachesByGroupId = new HashMap<>();
   private final PullBacklog backlog;
   private final ConfirmedOffsets confirmedOffsets;
   private final PullFilters filters;
@@ -86,20 +91,32 @@ final class PullService {
       MessageReader reader,
       OffsetService offsets,
       BroadcastStarts broadcastStarts,
-      PullBalancer balancer,
+      BrokerDirectory brokers,
       long cacheBytes) {
     this.broadcastStarts = broadcastStarts;
     this.gateway = gateway;
     this.sessions = sessions;
     this.reader = reader;
     this.offsets = offsets;
-    this.balancer = balancer;
+    this.brokers = brokers;
+    balancer = new PullBalancer(gateway, brokers);
     backlog = new PullBacklog(gateway);
     confirmedOffsets = new ConfirmedOffsets(gateway);
     filters = new PullFilters(gateway, sessions);
     evaluator = new FilterEvaluator(gateway.getRuntime());
     maxPullCount = cacheBytes / CACHE_BYTES_PER_PULL;
-    cache = new PullCache(gateway, cacheBytes, this::servePull, this::retryPull);
+    cacheBudget = new PullCache.Budget(cacheBytes);
+  }
+
+  private PullCache getCache(LocalQueue queue) {
+    PullCache cache = cachesByGroupId.get(queue.getGroupId());
+    if (cache == null) {
+      cache =
+          new PullCache(
+              gateway, reader, queue.getGroupId(), cacheBudget, this::servePull, this::retryPull);
+      cachesByGroupId.put(queue.getGroupId(), cache);
+    }
+    return cache;
   }
 
   void registerHandlers(RequestDispatcher dispatcher) {
@@ -108,8 +125,9 @@ final class PullService {
   }
 
   /** Serves the queue's waiting pulls again, which announces a reset to them. */
-  void wakePulls(int queueId) {
-    QueueTail tail = cache.findTail(queueId);
+  void wakePulls(LocalQueue queue) {
+    LocalQueue current = gateway.getQueues().updateQueue(queue);
+    QueueTail tail = getCache(current).findTail(current);
     if (tail != null) {
       tail.drainWaitingPulls(this::servePull);
     }
@@ -124,10 +142,11 @@ final class PullService {
               + " unanswered pulls");
     }
     ClientSession session = sessions.getSession(request);
-    CompletableFuture<ClusterMetadata> lookup = gateway.loadMetadataWithTopic(request.getTopic());
-    return lookup.isDone()
-        ? startPull(request, session)
-        : countWhilePending(lookup).thenCompose(_ -> startPull(request, session));
+    CompletableFuture<LocalTopic> lookup =
+        gateway.loadTopic(request.getTopic(), request.getBrokerName(), request.getLong("queueId"));
+    return lookup.state() == Future.State.SUCCESS
+        ? startPull(request, session, lookup.resultNow())
+        : countWhilePending(lookup).thenCompose(topic -> startPull(request, session, topic));
   }
 
   private <T> CompletableFuture<T> countWhilePending(CompletableFuture<T> step) {
@@ -136,10 +155,10 @@ final class PullService {
   }
 
   private CompletableFuture<RemotingResponse> startPull(
-      RemotingRequest request, ClientSession session) {
-    LocalQueue queue = gateway.getTopic(request.getTopic()).findQueue(request.getLong("queueId"));
+      RemotingRequest request, ClientSession session, LocalTopic topic) {
+    LocalQueue queue = topic.findQueue(request.getLong("queueId"));
     long clientOffset = Math.max(0, request.getLong("queueOffset"));
-    Duration wait = computeWait(request, session, queue);
+    Duration wait = computeWait(request, session, topic, queue);
     if (queue == null) {
       broadcastStarts.recordPull(session, request, clientOffset);
       return countWhilePending(Pull.answerForRemovedQueue(request, gateway.getRuntime(), wait));
@@ -205,7 +224,7 @@ final class PullService {
     }
     pullCount++;
     CompletableFuture<Void> correction =
-        broadcastStarts.correctFirstPull(request, pull, offsets.getTracker());
+        broadcastStarts.correctPull(request, pull, offsets.getTracker());
     Position position = offsets.getTracker().getPosition(pull);
     if (position.skippedRangeCheck != null) {
       position.skippedRangeCheck.checkReportedOffset(
@@ -225,10 +244,12 @@ final class PullService {
                   (_, failure) -> {
                     if (failure == null) {
                       servePull(pull);
-                    } else if (pull.isSequential()) {
+                    } else if (pull.isSequential()
+                        && (correction == null || !correction.isCompletedExceptionally())) {
                       gateway.getRuntime().schedule(RETRY_DELAY, () -> redirectToMaster(pull));
                     } else {
-                      // An application would take an empty response for the queue's end.
+                      // An application would take an empty response for the queue's end, and a
+                      // broadcast consumer would store its uncorrected offset.
                       pullCount--;
                       pull.completeExceptionally(failure);
                     }
@@ -264,15 +285,17 @@ final class PullService {
    * A lite-pull consumer blocks one of its few threads in each pull, and routes list replaced
    * queues forever. All those of a topic therefore share one short wait.
    */
-  private Duration computeWait(
-      RemotingRequest request, ClientSession session, @Nullable LocalQueue queue) {
+  private static Duration computeWait(
+      RemotingRequest request,
+      ClientSession session,
+      LocalTopic topic,
+      @Nullable LocalQueue queue) {
     Duration wait = Pull.readWait(request);
     if ((queue != null && !queue.metadata().isSealed())
         || Pull.isFromPushConsumer(request, session)) {
       return wait;
     }
-    LocalTopic topic = gateway.getTopic(request.getTopic());
-    int replacedCount = topic.getQueues().getLast().getNumber() + 1 - topic.getOpenQueueCount();
+    int replacedCount = topic.getNumberCount() - topic.getOpenQueueCount();
     Duration share = REPLACED_QUEUES_WAIT.dividedBy(Math.max(1, replacedCount));
     return share.compareTo(wait) < 0 ? share : wait;
   }
@@ -311,7 +334,7 @@ final class PullService {
   }
 
   private @Nullable QueueTail findCoveringTail(Pull pull) {
-    QueueTail tail = cache.findTail(pull.getQueue().getQueueId());
+    QueueTail tail = getCache(pull.getQueue()).findTail(pull.getQueue());
     // A pull that does not wait asks the leader before it reports that there is nothing new.
     return tail != null
             && tail.coversOffset(pull.getOffset())
@@ -321,7 +344,10 @@ final class PullService {
         : null;
   }
 
-  /** Handles a closed or congested connection and a reset, and returns false if there is none. */
+  /**
+   * Handles a closed or congested connection, a split, a reset and a deferral, and returns false if
+   * there is none.
+   */
   private boolean tryServeWithoutReading(Pull pull) {
     RemotingConnection connection = pull.getSession().getConnection();
     if (!connection.isOpen()) {
@@ -333,7 +359,7 @@ final class PullService {
       connection.runWhenWritable(() -> servePull(pull));
       return true;
     }
-    if (offsets.getTracker().mayDiscardReset(pull)) {
+    if (offsets.getTracker().mayDiscardReset(pull) || !tryUpdateQueue(pull)) {
       redirectToMaster(pull);
       return true;
     }
@@ -341,11 +367,34 @@ final class PullService {
         offsets.getTracker().takeResetOffset(pull.getSession(), pull.getGroup(), pull.getQueue());
     resetOffset.ifPresent(
         offset -> answerPull(pull, pull.createOffsetMovedResponse(offset, 0, offset)));
-    return resetOffset.isPresent();
+    Duration deferral = pull.getDeferral();
+    if (resetOffset.isEmpty() && deferral != null) {
+      gateway.getRuntime().schedule(deferral, () -> redirectToMaster(pull));
+    }
+    return resetOffset.isPresent() || deferral != null;
+  }
+
+  /** Returns false if the client must repeat the pull, because a split decides how it continues. */
+  private boolean tryUpdateQueue(Pull pull) {
+    LocalQueue queue = gateway.getQueues().updateQueue(pull.getQueue());
+    if (!queue.metadata().hashRange().equals(pull.getQueue().metadata().hashRange())
+        && (pull.isSequential() || pull.isLitePull())) {
+      return false;
+    }
+    pull.setQueue(queue);
+    return true;
   }
 
   /** Returns false, and does nothing, if the filter is too costly for the event loop. */
   private boolean tryReadTail(Pull pull, QueueTail tail) {
+    if (!tail.isVerified()) {
+      if (hasExpired(pull) && pull.isSequential()) {
+        redirectToMaster(pull);
+      } else {
+        tail.addWaitingPull(pull);
+      }
+      return true;
+    }
     List<EncodedMessage> candidates = tail.getMessagesFrom(pull.getOffset());
     PullFilter filter = candidates.isEmpty() ? PullFilter.ALL : pull.getFilter();
     if (!filter.isCheapFor(candidates)) {
@@ -382,12 +431,20 @@ final class PullService {
                   messages ->
                       sendMessages(pull, messages, tail.getMinOffset(), tail.getEndOffset()));
     }
-    return confirmedOffsets
-        .loadOffsets(pull, offsets.getRestoredOffsets().isChecked(pull))
+    // Messages name a node of their group, at which a client can look them up.
+    return brokers
+        .loadStoreHost(pull.getQueue().getGroupId())
+        .exceptionally(_ -> HostAddress.UNKNOWN)
+        .thenCompose(
+            _ -> confirmedOffsets.loadOffsets(pull, offsets.getRestoredOffsets().isChecked(pull)))
         .thenCompose(response -> readConfirmed(pull, response));
   }
 
   private CompletableFuture<Void> readConfirmed(Pull pull, GetOffsetsResponse response) {
+    if (!tryUpdateQueue(pull)) {
+      redirectToMaster(pull);
+      return CompletableFuture.allOf();
+    }
     // A witness can report a rollback while the node runs. The next pull finds the new base.
     if (response.getOffsetBase() > pull.getOffsetBase()) {
       redirectToMaster(pull);
@@ -406,7 +463,7 @@ final class PullService {
               : Pull.MAX_EXAMINED_COUNT;
       long endOffset = Math.min(queue.endOffset(), Math.max(offset, queue.startOffset()) + count);
       return reader
-          .fetchRange(pull.getQueue(), offset, endOffset, pull.getMaxBytes())
+          .fetchExactRange(pull.getQueue(), offset, endOffset, pull.getMaxBytes())
           .thenCompose(range -> finishFetch(pull, range, queue));
     }
     if (offset > queue.endOffset()) {
@@ -423,7 +480,7 @@ final class PullService {
     if (hasExpired(pull)) {
       sendMessages(pull, List.of(), queue.startOffset(), queue.endOffset());
     } else {
-      cache.followQueue(pull.getQueue(), queue);
+      getCache(pull.getQueue()).followQueue(pull.getQueue(), queue);
       servePull(pull);
     }
     return CompletableFuture.allOf();
@@ -438,7 +495,7 @@ final class PullService {
     if (range.endOffset() == pull.getOffset()) {
       throw new RequestException(
           ErrorCode.REPLICA_UNAVAILABLE,
-          "the node has not yet applied offset " + pull.getOffset(),
+          "the replica has not yet applied offset " + pull.getOffset(),
           false);
     }
     return takeFetchedMessages(pull, range)
@@ -456,7 +513,7 @@ final class PullService {
     // A busy queue has grown again by the time of the next pull, which would thus never find its
     // end.
     if (pull.isLongPoll() && pull.getOffset() == queue.endOffset()) {
-      cache.followQueue(pull.getQueue(), queue);
+      getCache(pull.getQueue()).followQueue(pull.getQueue(), queue);
     }
     sendMessages(pull, messages, queue.startOffset(), queue.endOffset());
   }
@@ -469,8 +526,8 @@ final class PullService {
     int brokerId =
         pull.isFromPushConsumer()
                 && !pull.skipsAcknowledged()
-                && BroadcastStarts.allowsRedirect(pull)
-            ? balancer.selectBrokerId(pull.getQueue(), messages.size(), lagMs)
+                && broadcastStarts.allowsRedirect(pull)
+            ? balancer.selectBrokerId(pull, messages.size(), lagMs)
             : PullBalancer.MASTER_ID;
     RemotingResponse response =
         pull.createMessageResponse(messages, minOffset, maxOffset, brokerId);

@@ -31,6 +31,9 @@ final class QueueTail {
   /** Whether a pull has used this tail since the last {@link #takeUsage}. */
   private boolean isUsed = true;
 
+  /** Whether the stream is known to deliver the hash range of {@link #queue}. */
+  private boolean isVerified;
+
   QueueTail(LocalQueue queue, long offset) {
     this.queue = queue;
     startOffset = offset;
@@ -39,6 +42,20 @@ final class QueueTail {
 
   LocalQueue getQueue() {
     return queue;
+  }
+
+  boolean isVerified() {
+    return isVerified;
+  }
+
+  void markVerified() {
+    isVerified = true;
+  }
+
+  /** Returns whether the tail has exactly the keys of {@code other}, from the same queue id. */
+  boolean matchesQueue(LocalQueue other) {
+    return queue.getStableId() == other.getStableId()
+        && queue.metadata().hashRange().equals(other.metadata().hashRange());
   }
 
   long getEndOffset() {
@@ -63,7 +80,8 @@ final class QueueTail {
   /** Returns a view of the messages from {@code offset} on. */
   List<EncodedMessage> getMessagesFrom(long offset) {
     isUsed = true;
-    // Offsets are consecutive except around expired messages, so the search rarely moves.
+    // Offsets are consecutive except around expired and inherited messages, so the search rarely
+    // moves.
     int index = Math.clamp(messages.size() - (endOffset - offset), headIndex, messages.size());
     while (index < messages.size() && messages.get(index).getOffset() < offset) {
       index++;

@@ -30,8 +30,8 @@ final class RestoredOffsets {
   private final OffsetTracker tracker;
   private final Map<ClientSession, Set<GroupQueue>> checkedQueuesBySession = new HashMap<>();
 
-  /** As of the leader's last answer; 0 if the group was never restored. */
-  private long generation;
+  /** As of each leader's last answer; none if its group was never restored. */
+  private final Map<Integer, Long> generationsByGroupId = new HashMap<>();
 
   RestoredOffsets(Gateway gateway, MessageReader reader, OffsetTracker tracker) {
     this.gateway = gateway;
@@ -88,7 +88,7 @@ final class RestoredOffsets {
 
   /** Returns whether the pull may be served without the leader's answer. */
   boolean isChecked(Pull pull) {
-    return generation == 0
+    return getGeneration(pull) == 0
         || checkedQueuesBySession
             .getOrDefault(pull.getSession(), Set.of())
             .contains(getQueue(pull));
@@ -98,8 +98,8 @@ final class RestoredOffsets {
    * Returns false after it has reset the client to the offset that its group has in this history.
    */
   boolean checkPull(Pull pull, GetOffsetsResponse response) {
-    if (response.restoreGeneration() > generation) {
-      generation = response.restoreGeneration();
+    if (response.restoreGeneration() > getGeneration(pull)) {
+      generationsByGroupId.put(pull.getQueue().getGroupId(), response.restoreGeneration());
       checkedQueuesBySession.values().forEach(Set::clear);
     }
     if (isChecked(pull)) {
@@ -135,6 +135,7 @@ final class RestoredOffsets {
     if (queue.watermark() != QueueDescription.NO_SUBSCRIPTION) {
       return CompletableFuture.completedFuture(queue.watermark());
     }
+    long generation = getGeneration(pull);
     return generation == 0
         ? CompletableFuture.completedFuture(
             pull.isSequential() ? queue.startOffset() : queue.endOffset())
@@ -142,6 +143,10 @@ final class RestoredOffsets {
   }
 
   private static GroupQueue getQueue(Pull pull) {
-    return new GroupQueue(pull.getGroup(), pull.getQueue().getQueueId());
+    return new GroupQueue(pull.getGroup(), pull.getQueue());
+  }
+
+  private long getGeneration(Pull pull) {
+    return generationsByGroupId.getOrDefault(pull.getQueue().getGroupId(), 0L);
   }
 }

@@ -78,7 +78,8 @@ final class RetryService {
             gateway.getMonotonicNanos() + gateway.getCluster().getRequestTimeout().toNanos(),
             () -> !isOneWay && !connection.isOpen());
     return reader
-        .readVisibleMessage(request.getLong("offset"))
+        .getLookups()
+        .readDeliveredMessage(request.getLong("offset"), request.getString("originMsgId", ""))
         .thenApply(original -> original.checkReadableBy(request.getPrincipal()))
         .thenCompose(
             original -> {

@@ -9,6 +9,7 @@ import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.connector.cluster.BrokerDirectory;
 import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocalTopic;
 import io.pomelo.connector.cluster.MessageReader;
 import io.pomelo.connector.message.HostAddress;
 import io.pomelo.connector.message.MessageProperties;
@@ -139,8 +140,7 @@ public final class SendService {
         .thenCompose(_ -> gateway.loadMetadataWithTopic(send.topic()))
         .thenCompose(
             metadata ->
-                send.queueNumber() < 0
-                        || gateway.getTopic(send.topic()).acceptsSendsTo(send.queueNumber())
+                send.queueNumber() < 0 || getTopic(request).acceptsSendsTo(send.queueNumber())
                     ? CompletableFuture.completedFuture(metadata)
                     : gateway.loadLatestMetadata())
         .thenCompose(_ -> storeAndRespond(request, send, deadline, windowRelease));
@@ -158,7 +158,7 @@ public final class SendService {
     List<CompletableFuture<Acknowledgement>> results =
         sends.relayMessages(
             request.getConnection(),
-            sender.convertMessages(gateway, send.topic(), send.queueNumber(), send.messages()),
+            sender.convertMessages(gateway, getTopic(request), send.queueNumber(), send.messages()),
             deadline,
             (message, attemptDeadline) ->
                 message.isTransactional()
@@ -169,6 +169,10 @@ public final class SendService {
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> collectResults(results))
         .thenCompose(acknowledgements -> createResponse(send, acknowledgements));
+  }
+
+  private LocalTopic getTopic(RemotingRequest request) {
+    return gateway.getQueues().getTopic(request.getTopic(), request.getBrokerName());
   }
 
   private static void checkTransaction(SendRequest send, RocketMqMessage message) {
@@ -220,8 +224,7 @@ public final class SendService {
                 fields.put("transactionId", uniqueKey);
               }
               if (message.isTransactional()) {
-                TransactionIds.addToSendResponse(
-                    fields, message, result.id(), gateway.getGroupId());
+                TransactionIds.addToSendResponse(fields, message, result.id());
               }
               if (result.recallHandle() != null) {
                 fields.put("recallHandle", result.recallHandle());

@@ -17,18 +17,18 @@ import java.util.Map;
  * the broker group in the queue offset.
  */
 final class TransactionIds {
-  /** The queue offset of a transaction in another broker group is this, minus that group's id. */
-  private static final long FIRST_OTHER_GROUP_OFFSET = StoreLocation.NO_OFFSET - 1;
+  /**
+   * A transaction's queue offset is this, minus its group's id, since the decision may go to
+   * another group. Release 0.3 gave its own group's transactions a higher one.
+   */
+  private static final long FIRST_GROUP_OFFSET = StoreLocation.NO_OFFSET - 1;
 
   private TransactionIds() {}
 
-  static void addToSendResponse(
-      Map<String, String> fields, RocketMqMessage message, MessageId id, int localGroupId) {
+  static void addToSendResponse(Map<String, String> fields, RocketMqMessage message, MessageId id) {
     String uniqueKey = message.getProperty(MessageProperties.UNIQUE_KEY);
     fields.put("transactionId", uniqueKey.isEmpty() ? id.toString() : uniqueKey);
-    if (id.groupId() != localGroupId) {
-      fields.put("queueOffset", Long.toString(FIRST_OTHER_GROUP_OFFSET - id.groupId()));
-    }
+    fields.put("queueOffset", Long.toString(FIRST_GROUP_OFFSET - id.groupId()));
   }
 
   /** Returns the transaction of an END_TRANSACTION request. The gateway must have metadata. */
@@ -41,16 +41,16 @@ final class TransactionIds {
     }
     long queueOffset = request.getLong("tranStateTableOffset");
     long position = request.getLong("commitLogOffset");
-    if (position < 0 || queueOffset < FIRST_OTHER_GROUP_OFFSET - Integer.MAX_VALUE) {
+    if (position < 0 || queueOffset < FIRST_GROUP_OFFSET - Integer.MAX_VALUE) {
       throw new RemotingException(
           ResponseCode.INVALID_PARAMETER,
           "commitLogOffset %d and tranStateTableOffset %d were not returned by a send"
               .formatted(position, queueOffset));
     }
     return gateway.getMessageId(
-        queueOffset > FIRST_OTHER_GROUP_OFFSET
+        queueOffset > FIRST_GROUP_OFFSET
             ? gateway.getGroupId()
-            : (int) (FIRST_OTHER_GROUP_OFFSET - queueOffset),
+            : (int) (FIRST_GROUP_OFFSET - queueOffset),
         position);
   }
 }

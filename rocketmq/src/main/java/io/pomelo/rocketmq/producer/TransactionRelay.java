@@ -100,20 +100,21 @@ final class TransactionRelay {
   }
 
   /**
-   * A client is connected to every broker of its topics, so each node relays only its own group's
-   * checks.
+   * A client is connected to every broker of its topics, so each node relays only the checks of the
+   * groups that own its brokers' queues.
    */
   private void updateProducer(String group) {
     if (sessions.listProducers(group).isEmpty()) {
       groups.leaveGroup(group);
     } else {
-      groups.joinGroup(group, groupId -> groupId == gateway.getGroupId());
+      groups.joinGroup(group, groupId -> gateway.getQueues().getOwnerGroupIds().contains(groupId));
     }
   }
 
   private CompletableFuture<Optional<CheckRelay.HalfMessage>> findHalfMessage(
       OpenTransaction check) {
     return reader
+        .getLookups()
         .findHalfMessage(Objects.requireNonNull(MessageId.tryParse(check.transactionId())))
         .thenApply(
             found ->
@@ -154,7 +155,7 @@ final class TransactionRelay {
                 "topic",
                 half.location().topic(),
                 "commitLogOffset",
-                Long.toString(half.location().position()),
+                Long.toString(half.messageId().position()),
                 "tranStateTableOffset",
                 Long.toString(StoreLocation.NO_OFFSET)),
             List.of(half.encodeMessage().getBytes()));

@@ -1,5 +1,6 @@
 package io.pomelo.rocketmq.remoting;
 
+import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.protocol.security.Principal;
 import tools.jackson.databind.JsonNode;
 
@@ -47,6 +48,21 @@ public final class RemotingRequest {
   /** Returns the topic that the header names, or an empty string. */
   public String getTopic() {
     return getString(code.getTopicField(), "");
+  }
+
+  /** Returns the broker that the header names, or an empty string. */
+  public String getBrokerName() {
+    boolean isAbbreviated =
+        code == RequestCode.SEND_MESSAGE_V2 || code == RequestCode.SEND_BATCH_MESSAGE;
+    return getString(isAbbreviated ? "n" : "bname", "");
+  }
+
+  /** Returns the queue that the header names. Its broker name may be empty. */
+  public MessageQueue getQueue() {
+    return new MessageQueue(
+        getTopic(),
+        getBrokerName(),
+        Math.clamp(getLong("queueId"), Integer.MIN_VALUE, Integer.MAX_VALUE));
   }
 
   /** Returns the producer or consumer group that the header names, or an empty string. */

@@ -34,7 +34,7 @@ public final class ClientSession {
   private String clientId = "";
   private long holderId = CommitOffsetsRequest.NO_HOLDER;
   private String namespace = "";
-  private long precedingLockPosition;
+  private final Map<Integer, Long> precedingLockPositions = new HashMap<>();
   private long firstHeartbeatMs = Long.MAX_VALUE;
   private int version;
   private Principal principal;
@@ -123,13 +123,16 @@ public final class ClientSession {
     return holderId;
   }
 
-  /** Returns the log position of the last lock that precedes the connection's further requests. */
-  public long getPrecedingLockPosition() {
-    return precedingLockPosition;
+  /**
+   * Returns, by broker group, the log position of the last lock that precedes the connection's
+   * further requests.
+   */
+  public Map<Integer, Long> getPrecedingLockPositions() {
+    return Map.copyOf(precedingLockPositions);
   }
 
-  public void raisePrecedingLockPosition(long position) {
-    precedingLockPosition = Math.max(precedingLockPosition, position);
+  public void raisePrecedingLockPosition(int groupId, long position) {
+    precedingLockPositions.merge(groupId, position, Math::max);
   }
 
   public int getVersion() {

@@ -3,6 +3,7 @@ package io.pomelo.rocketmq.session;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.connector.cluster.RetryTopicWait;
 import io.pomelo.connector.cluster.TopicNamespaces;
 import io.pomelo.connector.settings.FilterExpression;
@@ -158,8 +159,8 @@ public final class SessionRegistry {
   }
 
   /** See {@link SharedFilters#getExpressions}. */
-  public Set<FilterExpression> getExpressions(String group, TopicMetadata topic) {
-    return getSharedFilters(group).getExpressions(topic);
+  public Set<FilterExpression> getExpressions(String group, LocalQueue queue) {
+    return getSharedFilters(group).getExpressions(queue.topic(), queue.getHomeGroupId());
   }
 
   private SharedFilters getSharedFilters(String group) {

@@ -8,7 +8,6 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.ExchangeFiltersRequest;
 import io.pomelo.protocol.consumer.ExchangeFiltersRequest.MemberFilter;
 import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.Collection;
 import java.util.HashMap;
@@ -42,7 +41,7 @@ final class SharedFilters {
   private final Set<MemberFilter> added = new HashSet<>();
   private final Set<MemberFilter> released = new HashSet<>();
 
-  /** Members find a topic's new broker group at different times, so the former ones are asked. */
+  /** Members find a broker's new nodes at different times, so the former ones are asked. */
   private final Set<MemberFilter> inherited = new HashSet<>();
 
   private final Set<Integer> queriedGroupIds = new HashSet<>();
@@ -85,10 +84,13 @@ final class SharedFilters {
    * Returns all members' filters of {@code topic}, or throws a retryable error until they are
    * known.
    */
-  Set<FilterExpression> getExpressions(TopicMetadata topic) {
+  Set<FilterExpression> getExpressions(TopicMetadata topic, int homeGroupId) {
     wasUsed = true;
     if (isInheriting()) {
-      topic.sealedRanges().forEach(this::queryFormerGroup);
+      topic.sealedRanges().forEach(range -> queryFormerGroup(range.groupId()));
+      if (gateway.getMetadata().getTopology().findGroup(homeGroupId) != null) {
+        queryFormerGroup(homeGroupId);
+      }
     }
     boolean isOutdated = gateway.getMonotonicNanos() - validUntilNanos >= 0;
     if (isOutdated) {
@@ -164,11 +166,11 @@ final class SharedFilters {
   }
 
   /** The failure of another broker group must not stop the queues of this one. */
-  private void queryFormerGroup(QueueRange range) {
-    if (range.groupId() != gateway.getGroupId() && queriedGroupIds.add(range.groupId())) {
+  private void queryFormerGroup(int groupId) {
+    if (groupId != gateway.getGroupId() && queriedGroupIds.add(groupId)) {
       pendingQueryCount++;
       var _ =
-          callLeader(range.groupId(), List.of(), List.of())
+          callLeader(groupId, List.of(), List.of())
               .exceptionally(_ -> List.of())
               .thenAccept(
                   filters -> {

@@ -129,7 +129,7 @@ final class SimulatedConnector {
       OpenTransaction check) {
     MessageId id = Objects.requireNonNull(MessageId.tryParse(check.transactionId()));
     return reader
-        .findHalfMessage(id)
+        .getLookups().findHalfMessage(id)
         .thenApply(
             found ->
                 found.map(
@@ -244,7 +244,11 @@ final class SimulatedConnector {
       if (!send.kind().usesGrpc()) {
         return new RemotingSender(
                 "", PRODUCER_GROUP, address, send.requestId(), /* isOneWay= */ false)
-            .convertMessages(gateway, CallHistory.TOPIC, send.queueNumber(), List.of(message));
+            .convertMessages(
+                gateway,
+                gateway.getQueues().getTopic(CallHistory.TOPIC, gateway.getGroupId()),
+                send.queueNumber(),
+                List.of(message));
       }
       return List.of(
           new GrpcSender(

@@ -20,6 +20,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest.InheritedCommit;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
 import io.pomelo.protocol.consumer.CommitOffsetsResponse;
 import io.pomelo.protocol.consumer.CommitSource;
@@ -35,6 +36,8 @@ import io.pomelo.protocol.consumer.ReportMembersRequest.MemberCount;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.util.ArrayDeque;
@@ -235,7 +238,17 @@ public final class SelfAssignmentService {
         subscription != null && (requiresConfirmation || hasFormatVersion3())
             ? subscription.getProgress().getProgress(directory.getSlot(queueId))
             : new QueueProgress(0, List.of()),
-        subscription != null && findLock(subscription, queueId) != null);
+        subscription != null && findLock(subscription, queueId) != null,
+        findHashRange(queueId),
+        queueTable.getAncestry(queueId));
+  }
+
+  private @Nullable HashRange findHashRange(int queueId) {
+    QueueMetadata queue =
+        Objects.requireNonNull(queueTable.findTopic(queueId)).findQueue(context.groupId(), queueId);
+    return queue == null || context.log().getFormatVersion() < FormatVersion.V4
+        ? null
+        : queue.hashRange();
   }
 
   /** An expired lock counts too, because its holder keeps pulling and can renew it. */
@@ -267,6 +280,9 @@ public final class SelfAssignmentService {
 
   private Encodable commitOffsets(Command command) {
     CommitOffsetsRequest request = CommitOffsetsRequest.decode(command.body());
+    if (context.log().getFormatVersion() >= FormatVersion.V4) {
+      request.inheritedCommits().forEach(commit -> inheritCommit(request.consumerGroup(), commit));
+    }
     List<OffsetCommit> resetCommits = new ArrayList<>();
     List<Integer> ignoredIndexes = new ArrayList<>();
     Set<Integer> unverifiedIndexes = Set.copyOf(request.unverifiedIndexes());
@@ -302,6 +318,32 @@ public final class SelfAssignmentService {
       }
     }
     return new CommitOffsetsResponse(resetCommits, ignoredIndexes);
+  }
+
+  private void inheritCommit(String consumerGroup, InheritedCommit commit) {
+    int queueId = commit.queueId();
+    Subscription subscription =
+        findAvailableSubscription(consumerGroup, queueId, commit.source().clientId());
+    if (subscription == null) {
+      return;
+    }
+    SelfAssignment assignment = subscription.getSelfAssignment();
+    if (commit.isFinal()) {
+      assignment.getFencesByQueueId().remove(queueId);
+    }
+    ResetConfirmations confirmations = assignment.getConfirmationsByQueueId().get(queueId);
+    boolean mayPrecedeReset =
+        assignment.isReset(queueId)
+            || (confirmations != null && confirmations.admitCommit(commit.source(), false) == null);
+    int slot = directory.getSlot(queueId);
+    long watermark = subscription.getProgress().getWatermark(slot);
+    if (!mayPrecedeReset
+        && commit.startOffset() <= watermark
+        && watermark < commit.endOffset()
+        && commit.endOffset() <= queueTable.getIndexStore().getEndOffset(queueId)) {
+      assignment.markStarted(queueId);
+      subscription.raiseWatermark(slot, commit.endOffset());
+    }
   }
 
   /** Returns whether the client has derived {@code commit} from the queue's present progress. */

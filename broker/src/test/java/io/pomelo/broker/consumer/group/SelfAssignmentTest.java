@@ -375,7 +375,8 @@ class SelfAssignmentTest {
   private boolean commitFrom(CommitSource source, OffsetCommit commit) {
     return executeRequest(
             FrameType.COMMIT_OFFSETS,
-            new CommitOffsetsRequest(GROUP, 0, List.of(commit), List.of(source), List.of()))
+            new CommitOffsetsRequest(
+                GROUP, 0, List.of(commit), List.of(source), List.of(), List.of()))
         .decodeBody(CommitOffsetsResponse::decode)
         .resetCommits()
         .isEmpty();

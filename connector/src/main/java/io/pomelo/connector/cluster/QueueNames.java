@@ -1,0 +1,135 @@
+package io.pomelo.connector.cluster;
+
+import io.pomelo.client.cluster.MetadataCache;
+import io.pomelo.connector.request.RefusalException;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves the names that RocketMQ clients have for queues, in the cached metadata. A lookup by
+ * topic name throws TOPIC_NOT_FOUND if that lacks the topic.
+ */
+public final class QueueNames {
+  private record TopicEntry(
+      TopicMetadata topic, List<Integer> servedHomeIds, Map<Integer, LocalTopic> topicsByHomeId) {}
+
+  private final MetadataCache metadataCache;
+  private final int groupId;
+  private final Map<String, TopicEntry> entriesByName = new HashMap<>();
+  private ClusterMetadata metadata = ClusterMetadata.EMPTY;
+  private @Nullable List<Integer> ownerGroupIds;
+
+  QueueNames(MetadataCache metadataCache, int groupId) {
+    this.metadataCache = metadataCache;
+    this.groupId = groupId;
+  }
+
+  /**
+   * Returns the topic's queues on the broker that a request names. Without a name, as from a Java
+   * client before 4.9.5, that is the one whose route leads to this node.
+   */
+  public LocalTopic getTopic(String name, String brokerName) {
+    int homeGroupId = BrokerNames.parseName(brokerName);
+    if (homeGroupId != BrokerNames.NO_GROUP) {
+      return getTopic(name, homeGroupId);
+    }
+    List<Integer> homeIds = getEntry(name).servedHomeIds();
+    if (homeIds.size() > 1) {
+      throw new RefusalException(
+          RefusalException.Reason.INVALID_PARAMETER,
+          "the request names no broker, but this node serves topic '%s' as %s since a broker group's removal; use client 4.9.5 or later"
+              .formatted(name, homeIds.stream().map(BrokerNames::formatName).toList()));
+    }
+    return getTopic(name, homeIds.getFirst());
+  }
+
+  public LocalTopic getTopic(String name, int homeGroupId) {
+    TopicEntry entry = getEntry(name);
+    LocalTopic topic = entry.topicsByHomeId().get(homeGroupId);
+    if (topic == null) {
+      topic = new LocalTopic(entry.topic(), homeGroupId);
+      // A client can name any number of brokers that do not exist.
+      if (topic.getNumberCount() > 0 || homeGroupId == groupId) {
+        entry.topicsByHomeId().put(homeGroupId, topic);
+      }
+    }
+    return topic;
+  }
+
+  /** Returns the topic and broker of {@code queue}. */
+  public LocalTopic getTopicOf(LocalQueue queue) {
+    return getTopic(queue.topic().name(), queue.getHomeGroupId());
+  }
+
+  /** Returns the topic on each broker whose route leads to this node; at least one. */
+  public List<LocalTopic> listServedTopics(String name) {
+    return getEntry(name).servedHomeIds().stream().map(homeId -> getTopic(name, homeId)).toList();
+  }
+
+  /**
+   * Returns {@code queue} after all known splits and moves, or unchanged if it no longer exists.
+   */
+  public LocalQueue updateQueue(LocalQueue queue) {
+    TopicMetadata current = metadataCache.getMetadata().findTopic(queue.topic().name());
+    if (current == null
+        || isSameInstance(current, queue.topic())
+        || current.topicId() != queue.topic().topicId()) {
+      return queue;
+    }
+    LocalTopic topic = getTopicOf(queue);
+    LocalQueue updated =
+        topic.hasNumber(queue.getNumber()) ? topic.findQueue(queue.getNumber()) : null;
+    return updated == null ? queue : updated;
+  }
+
+  /** See {@link BrokerNames#listOwnerGroupIds}. */
+  public List<Integer> getOwnerGroupIds() {
+    discardOutdatedEntries();
+    if (ownerGroupIds == null) {
+      ownerGroupIds = BrokerNames.listOwnerGroupIds(metadata, groupId);
+    }
+    return ownerGroupIds;
+  }
+
+  /** An applied move changes the metadata without changing its version. */
+  void discardOutdatedEntries() {
+    if (!isSameInstance(metadata, metadataCache.getMetadata())) {
+      metadata = metadataCache.getMetadata();
+      discardEntries();
+    }
+  }
+
+  void discardEntries() {
+    entriesByName.clear();
+    ownerGroupIds = null;
+  }
+
+  private TopicEntry getEntry(String name) {
+    discardOutdatedEntries();
+    TopicEntry entry = entriesByName.get(name);
+    if (entry == null) {
+      TopicMetadata topic = metadata.getTopic(name);
+      List<Integer> homeIds =
+          topic.listAllRanges().stream()
+              .map(QueueRange::homeGroupId)
+              .distinct()
+              .filter(homeId -> BrokerNames.selectServingGroup(metadata, homeId) == groupId)
+              .sorted()
+              .toList();
+      entry =
+          new TopicEntry(topic, homeIds.isEmpty() ? List.of(groupId) : homeIds, new HashMap<>());
+      entriesByName.put(name, entry);
+    }
+    return entry;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing the contents would visit every range.
+  private static boolean isSameInstance(Object first, Object second) {
+    return first == second;
+  }
+}

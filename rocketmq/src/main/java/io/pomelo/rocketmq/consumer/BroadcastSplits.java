@@ -1,0 +1,210 @@
+package io.pomelo.rocketmq.consumer;
+
+import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocalQueue;
+import io.pomelo.connector.cluster.LocalTopic;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.QueueAncestry;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.rocketmq.session.ConsumerData;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries one connection's broadcast consumer across the splits of a topic on one broker.
+ *
+ * <p>The consumer passes no offset below a queue's last split until it has started the other
+ * children. Its offset in the parent, up to the split, is therefore where it has to start a child,
+ * and that holds after a restart of the client or the node too.
+ */
+final class BroadcastSplits {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** Half of the time for which a lite-pull consumer waits for a response. */
+  private static final long MAX_CORRECTION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Four times the default interval of route queries. An application may have paused a queue. */
+  private static final long MAX_PARENT_WAIT_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+  /** The pulls of one queue with one hash range. */
+  private static final class Visit {
+    private final HashRange hashRange;
+    private final long startNanos;
+    private @Nullable CompletableFuture<QueueAncestry> ancestry;
+
+    /** Where the first pull began, after its correction. */
+    private OptionalLong firstOffset = OptionalLong.empty();
+
+    private boolean hasStartedChildren;
+
+    private Visit(HashRange hashRange, long startNanos) {
+      this.hashRange = hashRange;
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final Gateway gateway;
+
+  /** By queue index, oldest first. */
+  private final Map<Integer, List<Visit>> visitsByIndex = new HashMap<>();
+
+  private final BitSet startedNumbers = new BitSet();
+
+  BroadcastSplits(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  /** Returns the ancestry of the pull's queue, which is loaded once for each hash range. */
+  CompletableFuture<QueueAncestry> loadAncestry(Pull pull) {
+    Visit visit = getVisit(pull.getQueue());
+    if (visit.ancestry == null || visit.ancestry.isCompletedExceptionally()) {
+      visit.ancestry = fetchAncestry(pull.getQueue(), pull.getArrivalNanos());
+    }
+    return visit.ancestry;
+  }
+
+  /** A leader that has yet to apply a split does not know its offset. */
+  private CompletableFuture<QueueAncestry> fetchAncestry(LocalQueue queue, long startNanos) {
+    return gateway
+        .readOffsets(queue, "")
+        .thenCompose(
+            state ->
+                state.hashRange() == null
+                        || state.hashRange().end() <= queue.metadata().hashRange().end()
+                    ? CompletableFuture.completedFuture(state.ancestry())
+                    : pollAgain(
+                        startNanos,
+                        "the leader has not applied the queue's split",
+                        () -> fetchAncestry(queue, startNanos)));
+  }
+
+  /**
+   * Notes the corrected offset of {@code pull}, and defers it if it would pass a child's messages.
+   */
+  void admitPull(Pull pull, QueueAncestry ancestry) {
+    LocalQueue queue = pull.getQueue();
+    Visit visit = getVisit(queue);
+    if (visit.firstOffset.isEmpty()) {
+      visit.firstOffset = OptionalLong.of(pull.getOffset());
+      startedNumbers.set(queue.getNumber());
+    }
+    if (visit.hasStartedChildren
+        || pull.getOffset() >= ancestry.lastSplitOffset()
+        || !readsAllQueues(pull)) {
+      return;
+    }
+    visit.hasStartedChildren =
+        gateway.getMonotonicNanos() - visit.startNanos > MAX_PARENT_WAIT_NANOS
+            || gateway.getQueues().getTopicOf(queue).getQueues().stream()
+                .allMatch(other -> startedNumbers.get(other.getNumber()));
+    if (!visit.hasStartedChildren) {
+      pull.deferTo(pull.getOffset(), POLL_INTERVAL);
+    }
+  }
+
+  private static boolean readsAllQueues(Pull pull) {
+    ConsumerData consumer = pull.getSession().findConsumer(pull.getGroup());
+    return pull.isFromPushConsumer()
+        || (pull.isLitePull()
+            && (consumer == null
+                || consumer.subscriptionTable().containsKey(pull.getQueue().topic().name())));
+  }
+
+  /**
+   * Starts the pull's queue where the consumer has ceased to get its keys from the parent. A push
+   * consumer stores that offset first, so that it survives a restart.
+   */
+  CompletableFuture<Void> startChild(Pull pull, QueueAncestry ancestry) {
+    LocalTopic topic = gateway.getQueues().getTopicOf(pull.getQueue());
+    LocalQueue parent =
+        topic.getQueues().stream()
+            .filter(queue -> queue.metadata().index() == ancestry.parentIndex())
+            .findAny()
+            .orElse(null);
+    CompletableFuture<Long> start =
+        parent == null || ancestry.inheritedEndOffset() == 0
+            ? CompletableFuture.completedFuture(0L)
+            : awaitParentOffset(pull, parent)
+                .thenApply(offset -> Math.min(offset, ancestry.inheritedEndOffset()))
+                .thenCompose(
+                    offset -> awaitParentBuffer(pull, parent, offset).thenApply(_ -> offset));
+    return start.thenAccept(
+        offset -> {
+          if (pull.isFromPushConsumer() && ancestry.inheritedEndOffset() > 0) {
+            pull.deferTo(offset, Duration.ZERO);
+          } else {
+            pull.rewindTo(offset);
+          }
+        });
+  }
+
+  /** Returns 0, which skips nothing, for a consumer that does not read the parent. */
+  private CompletableFuture<Long> awaitParentOffset(Pull pull, LocalQueue parent) {
+    List<Visit> visits = visitsByIndex.getOrDefault(parent.metadata().index(), List.of());
+    long firstHash = pull.getQueue().metadata().hashRange().start();
+    for (Visit visit : visits) {
+      if (!visit.hashRange.contains(firstHash) && visit.firstOffset.isPresent()) {
+        return CompletableFuture.completedFuture(visit.firstOffset.getAsLong());
+      }
+    }
+    return visits.isEmpty() && hasTimedOut(pull.getArrivalNanos())
+        ? CompletableFuture.completedFuture(0L)
+        : pollAgain(
+            pull.getArrivalNanos(),
+            "the consumer has not pulled queue " + parent.getNumber() + " since its split",
+            () -> awaitParentOffset(pull, parent));
+  }
+
+  /** The parent's buffer can have earlier messages of the child's keys. */
+  private CompletableFuture<Void> awaitParentBuffer(Pull pull, LocalQueue parent, long offset) {
+    if (!pull.isFromPushConsumer() || offset == 0) {
+      return CompletableFuture.allOf();
+    }
+    return ConsumerReport.fetchOffsets(pull.getSession(), pull.getGroup(), parent.topic().name())
+        .thenCombine(
+            gateway.getOffsetBases().loadBase(parent),
+            (offsets, base) ->
+                offsets.getOrDefault(parent.toMessageQueue(), Long.MAX_VALUE) >= base + offset)
+        .thenCompose(
+            isFinished ->
+                isFinished
+                    ? CompletableFuture.allOf()
+                    : pollAgain(
+                        pull.getArrivalNanos(),
+                        "the consumer is still handling messages from before the split of queue "
+                            + parent.getNumber(),
+                        () -> awaitParentBuffer(pull, parent, offset)));
+  }
+
+  /** After a timeout, the client repeats its pull. */
+  private <T> CompletableFuture<T> pollAgain(
+      long startNanos, String cause, Supplier<CompletableFuture<T>> step) {
+    return hasTimedOut(startNanos)
+        ? CompletableFuture.failedFuture(new PomeloException(ErrorCode.METADATA_STALE, cause))
+        : gateway.waitFor(POLL_INTERVAL).thenCompose(_ -> step.get());
+  }
+
+  private boolean hasTimedOut(long startNanos) {
+    return gateway.getMonotonicNanos() - startNanos > MAX_CORRECTION_NANOS;
+  }
+
+  /** Returns the latest visit, or a new one if {@code queue} has been split since. */
+  private Visit getVisit(LocalQueue queue) {
+    List<Visit> visits =
+        visitsByIndex.computeIfAbsent(queue.metadata().index(), _ -> new ArrayList<>(1));
+    if (visits.isEmpty() || queue.metadata().hashRange().end() < visits.getLast().hashRange.end()) {
+      visits.add(new Visit(queue.metadata().hashRange(), gateway.getMonotonicNanos()));
+    }
+    return visits.getLast();
+  }
+}
