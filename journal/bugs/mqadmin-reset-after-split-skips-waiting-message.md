@@ -10,3 +10,4 @@
   A tool that calls `updateConsumeOffset` for each queue, such as `resetOffsetByTimestampOld`, can therefore still skip such a message.
 - **Cost:** After a move, running consumers may begin the replay once for each broker group, and the reset needs all of the topic's groups. The tool prints the planned offsets, not the lower stored ones.
   Below format version 3, the tool's reset is refused where the native one is.
+- **Since [splits and moves](../remoting-growth.md) replaced seals:** A waiting message enters its key's one queue above any offset that a reset stores. `OffsetSequenceTest#resetToTheEndKeepsTheMessagesThatWaitForATransaction` resets with the tool's request; a commit for each queue has the same effect.

@@ -1,4 +1,4 @@
-# Growth breaks the order of selectors (open), and broke that of broadcast consumers
+# Growth breaks the order of selectors, and broke that of broadcast consumers
 
 - **Found by:** The design of queue splits; both cases are reproduced by their tests.
 - **Selectors:** `SelectMessageQueueByHash.select` takes its argument modulo the route's size, and sends only the resulting queue. Until all producers have
@@ -13,3 +13,4 @@
   For reused queue numbers, see [remoting-recreated-topic-skipped](remoting-recreated-topic-skipped.md).
 - **Cost:** One report for each connection and split topic, and more while a successor waits. An orderly broadcast consumer's successors also wait
   while a predecessor's broker group is down. The first pull at a sealed queue's end returns after 0.5 s, because the client notes its offset only then.
+- **Since [splits and moves](../remoting-growth.md) replaced seals:** A move keeps the route's queues (`ShardMoveTest`). A changed queue count still remaps selectors, as in RocketMQ: the node never sees the argument, so no design can order it. The test that expected otherwise is gone. Broadcast consumers: `OffsetSequenceTest#broadcastConsumerGetsAKeysMessagesInOrderAcrossASplit`.

@@ -10,3 +10,4 @@
   A new gRPC group starts at the oldest message.
 - **Remaining case, by reading:** The time of `CONSUME_FROM_TIMESTAMP` is unknown to the node, so a commit between that time and the subscription still leaves the gap.
 - **Cost:** Such a consumer reads the whole successor, also while a predecessor's broker group is down. A start at a successor's end takes three more requests for each predecessor.
+- **Since [splits and moves](../remoting-growth.md) replaced seals:** The transaction and the messages behind it enter one queue together. `OffsetSequenceTest#newGroupStartsBeforeTheMessagesBehindATransactionOfTheParent`, and `#startByTimeInAChildPrecedesATransactionOfTheParent` for the remaining case.

@@ -7,3 +7,4 @@
 - **Fix:** A queue starts at its beginning if a predecessor with messages does, or cannot be read.
 - **Cost:** Such a group reads the whole successor. Each predecessor takes one request.
 - **Remaining case, not tried:** The predecessor's messages may begin to expire between the two queues' starts.
+- **Since [splits and moves](../remoting-growth.md) replaced seals:** A key has one queue, and therefore one start, so no expiry can lie between two of them. `OffsetSequenceTest#newGroupReadsAllOfAKeyInAShortChild`.

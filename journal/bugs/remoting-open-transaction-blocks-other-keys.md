@@ -11,3 +11,4 @@
 - **Why the open case has no fix:** A client commits the lowest offset that it holds, or else the one after its last message (`ProcessQueue.commit`).
   If a response omitted the held key's message, the commit would pass it, and a crash would lose it.
 - **Test of the open case:** `OffsetSequenceTest#openTransactionDoesNotStopOtherKeysBehindItsKey` is expected to fail.
+- **Since [splits and moves](../remoting-growth.md) replaced seals:** A waiting message has no offset until the decision, in any queue, because one queue owns its key. `OffsetSequenceTest#openTransactionStopsAChildOnlyAtItsKey` has both cases.

@@ -12,3 +12,4 @@
   - If the replay ended before a member learned of the successor's reset, the member regained that lock with its old buffer. It must now
     discard the buffer first. Test: `OffsetSequenceTest#orderlyMemberDiscardsItsBufferBeforeItRegainsAResetSuccessor`.
 - **Remaining case, not tried:** A member may lock the sealed queue after its reset, but before the command has reached the successor's broker group.
+- **Since [splits and moves](../remoting-growth.md) replaced seals:** The replay and the new messages are in one queue, under one lock. `OffsetSequenceTest#memberOfAChildReplaysItsInheritedMessagesAfterAReset`.

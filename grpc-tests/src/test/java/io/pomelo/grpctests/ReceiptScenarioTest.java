@@ -6,6 +6,8 @@ import static io.pomelo.grpctests.StockClients.receiveMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.PomeloClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -195,5 +197,39 @@ class ReceiptScenarioTest extends GrpcScenario {
     assertThatThrownBy(
             () -> producer.send(clients.buildMessage("lost").setTopic("missing").build()))
         .hasStackTraceContaining("40402");
+  }
+
+  @Test
+  void receiptsAndKeyOrderSurviveASplitAndAMove() throws Exception {
+    try (PomeloClient client =
+        PomeloClient.builder().servers(target.getCluster().getServers()).build()) {
+      AdminClient admin = client.newAdminClient();
+      admin.deleteTopic(clients.topic);
+      admin.createTopic(clients.topic, 1);
+      createGroup(clients.group, true, 16);
+      Producer producer = clients.startProducer();
+      SimpleConsumer consumer = clients.startSimpleConsumer();
+      int keyCount = 16;
+      for (int index = 0; index < 2 * keyCount; index++) {
+        String body = index < keyCount ? "created" : "paid";
+        var message =
+            clients.buildMessage(body).setMessageGroup("order-" + index % keyCount).build();
+        retryUntilSuccess(() -> producer.send(message));
+      }
+      List<MessageView> first = receiveMessages(consumer, keyCount, Duration.ofHours(1));
+
+      // With a queue for each broker group, half of the topic moves.
+      admin.getGrowth().raiseQueueCount(clients.topic, GrpcTarget.GROUP_COUNT);
+      StockClients.awaitAssertion(
+          () -> assertThat(admin.describeTopic(clients.topic).listGroupIds()).hasSize(2));
+
+      for (MessageView message : first) {
+        consumer.ack(message);
+      }
+      assertThat(first).map(StockClients::getBody).containsOnly("created");
+      assertThat(receiveMessages(consumer, keyCount, TIMEOUT))
+          .map(StockClients::getBody)
+          .containsOnly("paid");
+    }
   }
 }

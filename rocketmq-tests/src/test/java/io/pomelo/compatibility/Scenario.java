@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -183,9 +184,11 @@ public abstract class Scenario {
           for (MessageQueue queue :
               new TreeSet<>(consumer.fetchSubscribeMessageQueues(topicName))) {
             for (PullResult result = consumer.pull(queue, "*", 0, 32);
-                result.getPullStatus() == PullStatus.FOUND;
+                result.getPullStatus() == PullStatus.FOUND
+                    || result.getPullStatus() == PullStatus.NO_MATCHED_MSG;
                 result = consumer.pull(queue, "*", result.getNextBeginOffset(), 32)) {
-              messages.addAll(result.getMsgFoundList());
+              // A split leaves ranges of offsets without messages.
+              messages.addAll(Objects.requireNonNullElse(result.getMsgFoundList(), List.of()));
             }
           }
           assertThat(messages.size()).isEqualTo(count);

@@ -14,8 +14,6 @@ import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.ResetTarget;
-import io.pomelo.client.TopicSettings;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
@@ -268,8 +266,6 @@ class SharedTopicTest extends Scenario {
     awaitAssertion(() -> assertThat(received.size()).isEqualTo(bodies.size()));
     assertOrderPerKey(received, SHARDING_KEY, bodies);
 
-    admin.alterTopic(topic, TopicSettings.NONE.withRetention(Duration.ofSeconds(1)));
-    awaitAssertion(() -> assertThat(admin.describeTopic(topic).sealedRanges()).isEmpty());
     List<MessageQueue> queues = producer.fetchPublishMessageQueues(topic);
     for (MessageQueue queue : queues) {
       producer.send(createMessage(queue.toString()), queue);

@@ -19,11 +19,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.rocketmq.client.consumer.DefaultLitePullConsumer;
 import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
 import org.apache.rocketmq.client.impl.MQClientManager;
-import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.common.UtilAll;
 import org.apache.rocketmq.common.consumer.ConsumeFromWhere;
 import org.apache.rocketmq.common.message.MessageExt;
-import org.apache.rocketmq.common.message.MessageQueue;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
@@ -97,17 +95,10 @@ class StoppedBroadcastTest extends Scenario {
         () -> {
           cluster.addGroups(1);
           client.newAdminClient().getGrowth().startRebalance();
-          DefaultMQProducer observer = startProducer(new DefaultMQProducer(createName("observer")));
-          observer
-              .getDefaultMQProducerImpl()
-              .getmQClientFactory()
-              .getMQClientAPIImpl()
-              .updateNameServerAddressList(nameServer);
           awaitAssertion(
               () ->
-                  assertThat(observer.fetchPublishMessageQueues(topic))
-                      .extracting(MessageQueue::getBrokerName)
-                      .contains("group-1"));
+                  assertThat(client.newAdminClient().describeTopic(topic).listGroupIds())
+                      .contains(1));
         });
   }
 
@@ -128,7 +119,7 @@ class StoppedBroadcastTest extends Scenario {
     awaitAssertion(
         () -> {
           internals.getRebalanceImpl().doRebalance(false);
-          assertThat(internals.getRebalanceImpl().getProcessQueueTable()).hasSize(6);
+          assertThat(internals.getRebalanceImpl().getProcessQueueTable()).hasSize(4);
         });
     abandonConnections(consumer);
     consumer.resume();

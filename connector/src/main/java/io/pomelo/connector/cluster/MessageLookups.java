@@ -1,6 +1,5 @@
 package io.pomelo.connector.cluster;
 
-import io.pomelo.protocol.record.MessageRecord;
 import io.netty.buffer.Unpooled;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.inspection.LeaderRequests;
@@ -16,6 +15,7 @@ import io.pomelo.protocol.inspection.MessageLocation;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.record.MessageRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -84,16 +84,21 @@ public final class MessageLookups {
 
   /** Returns the first message of the transaction {@code id}, if that is still held. */
   public CompletableFuture<Optional<LocatedMessage>> findHalfMessage(MessageId id) {
-    return gateway.loadMetadata().thenCompose(metadata -> {
-      if (hasMoves(metadata)) {
-        return findMessage(id.groupId(), id.position(), List.of(Source.TRANSACTIONS));
-      }
-      // Every check looks up its half message, so the common case takes one request.
-      return searchSource(id.groupId(), Source.TRANSACTIONS, id.position(), null);
-    }); }
+    return gateway
+        .loadMetadata()
+        .thenCompose(
+            metadata -> {
+              if (hasMoves(metadata)) {
+                return findMessage(id.groupId(), id.position(), List.of(Source.TRANSACTIONS));
+              }
+              // Every check looks up its half message, so the common case takes one request.
+              return searchSource(id.groupId(), Source.TRANSACTIONS, id.position(), null);
+            });
+  }
 
   private static boolean hasMoves(ClusterMetadata metadata) {
-    return metadata.getShards().shards().stream().anyMatch(shard -> !shard.formerGroupIds().isEmpty());
+    return metadata.getShards().shards().stream()
+        .anyMatch(shard -> !shard.formerGroupIds().isEmpty());
   }
 
   private static boolean hasClientId(LocatedMessage message, String clientMessageId) {
@@ -144,24 +149,44 @@ public final class MessageLookups {
     }
     long recordId =
         location.move() instanceof MessageLocation.Imported copy ? copy.recordId() : position;
-    return LeaderRequests.findFirst(sources, source -> searchSource(groupId, source, recordId, location));
+    return LeaderRequests.findFirst(
+        sources, source -> searchSource(groupId, source, recordId, location));
   }
 
   /** Only a search of transactions needs no {@code location}. */
-  private CompletableFuture<Optional<LocatedMessage>> searchSource(int groupId, Source source, long recordId, @Nullable MessageLocation location) {
+  private CompletableFuture<Optional<LocatedMessage>> searchSource(
+      int groupId, Source source, long recordId, @Nullable MessageLocation location) {
     MessageFilter filter =
         location != null && source == Source.TIMERS
-            ? new MessageFilter(MessageFilter.ANY, KeyHash.NO_KEY, recordId, location.deliverAtMs(), location.deliverAtMs() + 1)
+            ? new MessageFilter(
+                MessageFilter.ANY,
+                KeyHash.NO_KEY,
+                recordId,
+                location.deliverAtMs(),
+                location.deliverAtMs() + 1)
             : new MessageFilter(MessageFilter.ANY, KeyHash.NO_KEY, recordId, 0, Long.MAX_VALUE);
     return searches
-        .readNextItems(searches.createPageReader(groupId, RecordSearches.createSearch(source, location == null ? 0 : location.queueId(), filter, 1)))
-        .thenCompose(found -> {
-          if (found.isEmpty()) {
-            return CompletableFuture.completedFuture(Optional.empty());
-          }
-          int queueId = location == null ? MessageRecord.getQueueId(Unpooled.wrappedBuffer(found.getFirst().recordPrefix()), 0) : location.queueId();
-          return loadQueue(groupId, queueId).thenApply(queue -> Optional.of(RecordSearches.convertMessage(gateway, queue, found.getFirst())));
-        });
+        .readNextItems(
+            searches.createPageReader(
+                groupId,
+                RecordSearches.createSearch(
+                    source, location == null ? 0 : location.queueId(), filter, 1)))
+        .thenCompose(
+            found -> {
+              if (found.isEmpty()) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              int queueId =
+                  location == null
+                      ? MessageRecord.getQueueId(
+                          Unpooled.wrappedBuffer(found.getFirst().recordPrefix()), 0)
+                      : location.queueId();
+              return loadQueue(groupId, queueId)
+                  .thenApply(
+                      queue ->
+                          Optional.of(
+                              RecordSearches.convertMessage(gateway, queue, found.getFirst())));
+            });
   }
 
   private CompletableFuture<Optional<LocatedMessage>> fetchMovedMessage(

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pomelo.client.Message;
 import io.pomelo.connector.cluster.Gateway;
-import io.pomelo.connector.cluster.LocalTopic;
+import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.connector.message.DueTimes;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
@@ -60,12 +60,12 @@ public record RemotingSender(
    * whatever queue the client selected. A half message, for which the client accepts no selector,
    * is otherwise routed by its call id.
    *
-   * @param queueNumber the queue of {@code brokerTopic} that the client selected; negative for any
-   *     queue
+   * @param selected the queue that the client selected; its id is negative for any queue
    */
   public List<StockMessage> convertMessages(
-      Gateway gateway, LocalTopic brokerTopic, int queueNumber, List<RocketMqMessage> messages) {
-    String topic = brokerTopic.getMetadata().name();
+      Gateway gateway, MessageQueue selected, List<RocketMqMessage> messages) {
+    String topic = selected.topic();
+    int queueNumber = selected.queueId();
     // Containers on different hosts can have the same process id.
     String processId = findProcessId(messages.getFirst());
     long clientId =
@@ -78,7 +78,12 @@ public record RemotingSender(
       if (queueNumber >= 0
           && callId == null
           && message.getProperty(MessageProperties.SHARDING_KEY).isEmpty()) {
-        builder.queue(brokerTopic.selectOpenQueue(queueNumber).metadata());
+        builder.queue(
+            gateway
+                .getQueues()
+                .getTopic(topic, selected.brokerName())
+                .selectOpenQueue(queueNumber)
+                .metadata());
       }
       long bornAtMs = message.getEnvelope().bornAtMs();
       // A client neither repeats nor recalls a one-way send.

@@ -17,7 +17,6 @@ import java.util.Map;
 import org.apache.rocketmq.remoting.protocol.RemotingCommand;
 import org.apache.rocketmq.remoting.protocol.RequestCode;
 import org.apache.rocketmq.remoting.protocol.ResponseCode;
-import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,7 +29,7 @@ class BroadcastSequenceTest extends Scenario {
   private PomeloClient client;
 
   @Test
-  void consumerWithOffsetsInTheOldestQueuesStartsAllOthersAtTheirBeginning(@TempDir Path directory)
+  void consumerWithOffsetsInTheOldestQueuesGetsTheMessagesOfAllOthers(@TempDir Path directory)
       throws Exception {
     Assumptions.assumeTrue(TestCluster.isPomelo(), "RocketMQ skips these messages");
     cluster =
@@ -42,38 +41,37 @@ class BroadcastSequenceTest extends Scenario {
                 .start());
     client = addResource(PomeloClient.builder().servers(cluster.getServers()).build());
     client.newAdminClient().createTopic(topic, 1, TopicSettings.NONE);
-    fillQueue(0, 0);
+    fillQueue(0);
     client.newAdminClient().getGrowth().raiseQueueCount(topic, 2);
-    fillQueue(0, 1);
+    fillQueue(1);
     cluster.addGroups(1);
     client.newAdminClient().getGrowth().startRebalance();
-    fillQueue(1, 0);
-    // The move has opened this queue too, and the next split seals it.
-    fillQueue(0, 3);
+    awaitAssertion(
+        () -> assertThat(client.newAdminClient().describeTopic(topic).listGroupIds()).contains(1));
     awaitAssertion(() -> client.newAdminClient().getGrowth().raiseQueueCount(topic, 4));
-    fillQueue(1, 1);
+    fillQueue(2);
+    fillQueue(3);
 
-    // This consumer has an offset in queue 0 of group 0, but its pull of that queue is delayed.
-    SoftAssertions results = new SoftAssertions();
-    RawClient oldGroup = connectConsumer(0);
-    results.assertThat(pullAtEnd(oldGroup, 1)).as("split").isEqualTo(ResponseCode.SUCCESS);
-    Thread.sleep(1500);
-    RawClient newGroup = connectConsumer(1);
-    results
-        .assertThat(pullAtEnd(newGroup, 0))
-        .as("moved, then sealed")
-        .isEqualTo(ResponseCode.SUCCESS);
-    results
-        .assertThat(pullAtEnd(newGroup, 1))
-        .as("moved, then split")
-        .isEqualTo(ResponseCode.SUCCESS);
-    results.assertAll();
+    // This consumer has an offset in queue 0 only.
+    RawClient consumer = connectConsumer(0);
+    pullQueue(consumer, 0, 0);
+    for (int number = 1; number < 4; number++) {
+      RemotingCommand response = pullQueue(consumer, number, queryEnd(consumer, number));
+      assertThat(response.getExtFields())
+          .as("start of queue %d", number)
+          .containsEntry("nextBeginOffset", "0");
+    }
+    for (int number = 1; number < 4; number++) {
+      assertThat(pullQueue(consumer, number, 0).getBody())
+          .as("messages of queue %d", number)
+          .isNotEmpty();
+    }
   }
 
   /** Sends until the queue has a message. The store time of a timer is its due time. */
-  private void fillQueue(int groupId, int number) throws Exception {
+  private void fillQueue(int number) throws Exception {
     try (Producer producer = client.newProducer();
-        RawClient observer = connectToGroup(groupId)) {
+        RawClient observer = connectToGroup(0)) {
       awaitAssertion(
           () -> {
             producer.send(
@@ -82,7 +80,7 @@ class BroadcastSequenceTest extends Scenario {
                     .body("missed")
                     .deliverAt(Instant.now().minusSeconds(3000))
                     .build());
-            assertThat(queryEnd(observer, number)).isPositive();
+            assertThat(pullQueue(observer, number, 0).getBody()).isNotEmpty();
           });
     }
   }
@@ -113,8 +111,7 @@ class BroadcastSequenceTest extends Scenario {
     return Long.parseLong(response.getExtFields().get("offset"));
   }
 
-  /** Returns the response code, which is SUCCESS only if the response has messages. */
-  private int pullAtEnd(RawClient consumer, int number) throws Exception {
+  private RemotingCommand pullQueue(RawClient consumer, int number, long offset) throws Exception {
     Map<String, ?> fields =
         Map.of(
             "consumerGroup",
@@ -124,9 +121,9 @@ class BroadcastSequenceTest extends Scenario {
             "queueId",
             number,
             "queueOffset",
-            queryEnd(consumer, number),
+            offset,
             "maxMsgNums",
-            32);
-    return consumer.invokeRequest(RequestCode.PULL_MESSAGE, fields, "").getCode();
+            1024);
+    return consumer.invokeRequest(RequestCode.PULL_MESSAGE, fields, "");
   }
 }

@@ -2,7 +2,6 @@ package io.pomelo.compatibility.latest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.Message;
@@ -21,6 +20,7 @@ import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.consumer.LockQueuesRequest;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,13 +29,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.rocketmq.client.exception.MQBrokerException;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
-import org.apache.rocketmq.client.producer.selector.SelectMessageQueueByHash;
 import org.apache.rocketmq.common.message.MessageDecoder;
 import org.apache.rocketmq.common.message.MessageQueue;
 import org.apache.rocketmq.common.sysflag.MessageSysFlag;
@@ -47,6 +45,7 @@ import org.apache.rocketmq.remoting.protocol.ResponseCode;
 import org.apache.rocketmq.remoting.protocol.body.ConsumerRunningInfo;
 import org.apache.rocketmq.remoting.protocol.body.ProcessQueueInfo;
 import org.apache.rocketmq.remoting.protocol.heartbeat.SubscriptionData;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -61,13 +60,17 @@ class OffsetSequenceTest extends Scenario {
   private static final String CLUSTERING = "CLUSTERING";
   private static final String BROADCASTING = "BROADCASTING";
 
-  /** The first offset of a topic that replaces a short one. */
-  private static final long SECOND_BASE = 10_000_000;
+  private static final long BASE_STEP = 10_000_000;
 
   private RawClient consumer;
   private RawClient tool;
   private DefaultMQProducer producer;
   private int queueNumber;
+  private final String childKey = createChildKey();
+  private final String childKeyProperty = SHARDING_KEY + "\1" + childKey;
+
+  /** The first offset of the topic after {@link #recreateTopic}. */
+  private long secondBase;
 
   @BeforeEach
   void openClients() throws Exception {
@@ -125,25 +128,25 @@ class OffsetSequenceTest extends Scenario {
     commitOffset(3);
 
     assertThat(pullBodies(3)).isEqualTo(createBodies(5));
-    assertThat(queryOffset(tool)).asLong().isEqualTo(SECOND_BASE);
+    assertThat(queryOffset(tool)).asLong().isEqualTo(secondBase);
   }
 
   @Test
   void pushConsumerReturnsFromADeletedTopicToItsGroupsOffset() throws Exception {
     sendMessages(3);
     recreateTopic();
-    commitOffset(SECOND_BASE + 2);
+    commitOffset(secondBase + 2);
     reportOffset(3);
-    assertThat(queryOffset(tool)).asLong().isEqualTo(SECOND_BASE + 2);
+    assertThat(queryOffset(tool)).asLong().isEqualTo(secondBase + 2);
     assertThat(new String(assertSuccess(requestReset()).getBody(), UTF_8))
-        .contains(":" + SECOND_BASE);
+        .contains(":" + secondBase);
     sendHeartbeat(PUSH, CLUSTERING);
 
     RemotingCommand response = pullQueue(3);
 
     assertThat(response.getCode()).isEqualTo(ResponseCode.PULL_OFFSET_MOVED);
-    assertThat(response.getExtFields()).containsEntry("nextBeginOffset", "" + SECOND_BASE);
-    assertThat(pullBodies(SECOND_BASE)).hasSize(5);
+    assertThat(response.getExtFields()).containsEntry("nextBeginOffset", "" + secondBase);
+    assertThat(pullBodies(secondBase)).hasSize(5);
   }
 
   @Test
@@ -246,84 +249,99 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  void openTransactionStopsASuccessorOnlyAtItsKey() throws Exception {
-    AdminClient admin = openNativeClient().newAdminClient();
-    String keyProperty = SHARDING_KEY + "\1" + createKeyOfFirstQueue();
-    String transactionId = sendHalfMessage(keyProperty);
-    admin.getGrowth().raiseQueueCount(topic, 2 * TestCluster.GROUP_COUNT);
-    queueNumber = 1;
+  void openTransactionStopsAChildOnlyAtItsKey() throws Exception {
+    String transactionId = sendHalfMessage(childKeyProperty);
+    splitQueue();
     sendHeartbeat(PUSH, CLUSTERING);
-    awaitAssertion(() -> assertThat(tryLock("member")).isTrue());
+    assertThat(tryLock("member")).isTrue();
+    assertThat(queryOffset(consumer)).isEqualTo("0");
+    sendMessage("paid", childKeyProperty);
     sendMessage("unrelated", "");
-    sendMessage("paid", keyProperty);
-    assertThat(pullBodies(0)).containsExactly("unrelated");
+    assertThat(pullBodies(0)).as("messages of other keys").containsExactly("unrelated");
 
     endTransaction(transactionId, MessageSysFlag.TRANSACTION_COMMIT_TYPE);
-    assertThat(pullBodies(1)).isEmpty();
-    queueNumber = 0;
-    assertThat(queryOffset(consumer)).isEqualTo("0");
-    awaitAssertion(() -> assertThat(pullBodies(0)).containsExactly("created"));
-    commitOffset(1);
-    queueNumber = 1;
-    awaitAssertion(() -> assertThat(pullBodies(1)).containsExactly("paid"));
+
+    awaitAssertion(() -> assertThat(pullBodies(1)).containsExactly("created", "paid"));
   }
 
   /** A client that still buffers messages ignores the first response's offset. */
-  @ParameterizedTest
-  @ValueSource(strings = {CLUSTERING, BROADCASTING})
-  void pullsBehindASkippedMessageEndEarlyAfterASplit(String messageModel) throws Exception {
-    Duration pullTimeout = Duration.ofSeconds(25);
-    sendHeartbeat(PUSH, messageModel, "paid");
-    sendMessage("skipped", "TAGS\1created");
-    awaitAssertion(
-        () -> assertThat(pullQueue(0).getExtFields()).containsEntry("nextBeginOffset", "1"));
-
-    for (boolean precedesSplit : List.of(true, false)) {
-      long startNanos = System.nanoTime();
-      queueNumber = 0;
-      startLongPoll(1);
-      if (precedesSplit) {
-        splitQueue();
-      }
-
-      assertThat(consumer.readResponse().getExtFields()).containsEntry("nextBeginOffset", "1");
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-          .as("duration of the pull with precedesSplit=%s", precedesSplit)
-          .isLessThan(pullTimeout);
-    }
-  }
-
   @Test
-  void litePullOfAReplacedQueueEndsEarly() throws Exception {
-    sendMessages(1);
-    openNativeClient()
-        .newAdminClient()
-        .getGrowth()
-        .raiseQueueCount(topic, 2 * TestCluster.GROUP_COUNT);
-    queueNumber = 1;
-    awaitAssertion(() -> assertSuccess(invokeOnQueue(tool, RequestCode.GET_MAX_OFFSET, Map.of())));
+  void pullBehindASiblingsMessageEndsEarly() throws Exception {
+    sendMessage("own", "");
+    sendMessage("sibling", childKeyProperty);
+    splitQueue();
     queueNumber = 0;
-    Duration wait = Duration.ofSeconds(20);
+    sendHeartbeat(PUSH, CLUSTERING);
+    assertThat(queryOffset(consumer)).isEqualTo("0");
+    assertThat(pullBodies(0)).containsExactly("own");
     long startNanos = System.nanoTime();
 
     RemotingCommand response =
         invokeOnQueue(
             consumer,
-            RequestCode.LITE_PULL_MESSAGE,
+            RequestCode.PULL_MESSAGE,
             Map.of(
                 "queueOffset",
+                2,
+                "commitOffset",
                 1,
                 "maxMsgNums",
                 32,
                 "sysFlag",
-                6,
-                "subscription",
-                "*",
+                3,
                 "suspendTimeoutMillis",
-                wait.toMillis()));
+                25_000));
 
-    assertThat(response.getCode()).isEqualTo(ResponseCode.PULL_NOT_FOUND);
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(wait);
+    assertThat(response.getExtFields()).containsEntry("nextBeginOffset", "2");
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(25));
+  }
+
+  @Test
+  void waitingPullEndsAtASplit() throws Exception {
+    sendMessages(1);
+    sendHeartbeat(PUSH, CLUSTERING);
+    long startNanos = System.nanoTime();
+    startLongPoll(1);
+
+    splitQueue();
+
+    assertThat(consumer.readResponse().getExtFields()).containsEntry("nextBeginOffset", "1");
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(25));
+  }
+
+  @Test
+  void childIsLockedOnceTheParentsHolderHasCommittedWhatItWasServed() throws Exception {
+    startOrderlyMember();
+    sendMessage("shipped", childKeyProperty);
+    splitQueue();
+    queueNumber = 0;
+    assertThat(pullBodies(3)).as("messages of the parent").isEmpty();
+    commitOffset(1);
+    queueNumber = 1;
+    assertThat(tryLock(tool, "other")).as("lock during the parent's calls").isFalse();
+
+    queueNumber = 0;
+    commitOffset(3);
+
+    queueNumber = 1;
+    assertThat(tryLock(tool, "other")).as("lock after the parent's commit").isTrue();
+    assertThat(queryOffset(tool)).as("offset of the child").isEqualTo("3");
+    assertThat(pullBodies(3)).containsExactly("shipped");
+  }
+
+  @Test
+  void commitOfWhatFollowsASplitLeavesTheChildsMessages() throws Exception {
+    startOrderlyMember();
+    sendMessage("shipped", childKeyProperty);
+    sendMessage("own", "");
+    splitQueue();
+    queueNumber = 0;
+    assertThat(pullBodies(3)).containsExactly("own");
+
+    commitOffset(5);
+
+    queueNumber = 1;
+    assertThat(queryOffset(tool)).as("offset of the child").isEqualTo("3");
   }
 
   @ParameterizedTest
@@ -451,7 +469,7 @@ class OffsetSequenceTest extends Scenario {
     commitOffset(5);
 
     assertThat(pullBodies(5)).isEqualTo(createBodies(5));
-    assertThat(queryOffset(tool)).as("offset in the new topic").asLong().isEqualTo(SECOND_BASE);
+    assertThat(queryOffset(tool)).as("offset in the new topic").asLong().isEqualTo(secondBase);
   }
 
   @ParameterizedTest
@@ -519,29 +537,8 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "remoting-open-transaction-blocks-other-keys",
-      message = "messages of other keys")
-  void openTransactionDoesNotStopOtherKeysBehindItsKey() throws Exception {
-    String keyProperty = SHARDING_KEY + "\1" + createKeyOfFirstQueue();
-    sendHalfMessage(keyProperty);
-    openNativeClient()
-        .newAdminClient()
-        .getGrowth()
-        .raiseQueueCount(topic, 2 * TestCluster.GROUP_COUNT);
-    queueNumber = 1;
-    sendHeartbeat(PUSH, CLUSTERING);
-    awaitAssertion(() -> assertThat(tryLock("member")).isTrue());
-
-    sendMessage("paid", keyProperty);
-    sendMessage("unrelated", "");
-
-    assertThat(pullBodies(0)).as("messages of other keys").containsExactly("unrelated");
-  }
-
-  @Test
-  void broadcastLitePullBeforeItsHeartbeatStartsASuccessorAtItsBeginning() throws Exception {
-    sendMessages(1);
+  void broadcastLitePullBeforeItsHeartbeatStartsAChildAtItsOffsetInTheParent() throws Exception {
+    sendMessage("read", childKeyProperty);
     splitQueue();
     sendMessage("missed", "");
     readTopic(topic, 2);
@@ -551,7 +548,7 @@ class OffsetSequenceTest extends Scenario {
 
     queryEndOffset();
 
-    assertThat(pullLiteBodies(1)).as("messages since the split").containsExactly("missed");
+    assertThat(pullLiteBodies(2)).as("messages since the split").containsExactly("missed");
   }
 
   @Test
@@ -575,17 +572,30 @@ class OffsetSequenceTest extends Scenario {
 
   @Test
   void broadcastConsumerGetsAKeysMessagesInOrderAcrossASplit() throws Exception {
-    String keyProperty = SHARDING_KEY + "\1" + createKeyOfFirstQueue();
     sendHeartbeat(PUSH, BROADCASTING);
-    sendMessage("created", keyProperty);
+    sendMessage("created", childKeyProperty);
+    assertThat(pullBodies(0)).containsExactly("created");
+    sendMessage("paid", childKeyProperty);
+    sendMessage("own", "");
     splitQueue();
-    sendMessage("paid", keyProperty);
-    readTopic(topic, 2);
-
+    sendMessage("shipped", childKeyProperty);
+    queueNumber = 0;
+    assertThat(pullQueue(1).getExtFields())
+        .as("parent before the child's start")
+        .containsEntry("nextBeginOffset", "1");
+    queueNumber = 1;
+    queryEndOffset();
     setOrderlyBroadcastReport(-1);
-    assertThat(pullBodies(0)).as("messages of the successor").isEmpty();
+    assertThat(pullQueue(4).getCode())
+        .as("child during the parent's call")
+        .isEqualTo(ResponseCode.SERVICE_NOT_AVAILABLE);
+
     setOrderlyBroadcastReport(1);
-    assertThat(pullBodies(0)).containsExactly("paid");
+
+    assertThat(pullQueue(4).getExtFields()).containsEntry("nextBeginOffset", "1");
+    assertThat(pullAllBodies(1)).containsExactly("paid", "shipped");
+    queueNumber = 0;
+    assertThat(pullBodies(1)).containsExactly("own");
   }
 
   @Test
@@ -634,29 +644,6 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "remoting-growth-reorders-selectors-and-broadcasts",
-      message = "queues of one selector argument")
-  void selectorKeepsItsQueueWhileProducersHaveDifferentRoutes() throws Exception {
-    List<MessageQueue> oldRoute = producer.fetchPublishMessageQueues(topic);
-    splitQueue();
-    awaitAssertion(() -> assertThat(producer.fetchPublishMessageQueues(topic)).hasSize(6));
-    List<MessageQueue> newRoute = producer.fetchPublishMessageQueues(topic);
-    var message = createMessage("order");
-
-    for (List<MessageQueue> route : List.of(oldRoute, newRoute)) {
-      producer.send(message, new SelectMessageQueueByHash().select(route, message, 1));
-    }
-
-    assertThat(
-            readTopic(topic, 2).stream()
-                .map(stored -> stored.getBrokerName() + stored.getQueueId())
-                .distinct())
-        .as("queues of one selector argument")
-        .hasSize(1);
-  }
-
-  @Test
   void pullThatASeekHasAbandonedDoesNotTakeTheReset() throws Exception {
     sendMessages(5);
     sendHeartbeat(LITE_PULL, CLUSTERING);
@@ -674,30 +661,26 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  void memberLearnsOfAResetOnlyOnceItsPredecessorsAreReset() throws Exception {
-    sendMessages(3);
+  void memberOfAChildReplaysItsInheritedMessagesAfterAReset() throws Exception {
+    sendMessage("created", childKeyProperty);
+    commitOffset(1);
     splitQueue();
-    queueNumber = 0;
+    sendMessage("paid", childKeyProperty);
     sendHeartbeat(PUSH, CLUSTERING);
-    assertThat(queryOffset(consumer)).isEqualTo("0");
-    commitOffset(3);
-    queueNumber = 1;
-    sendMessage("later", "");
-    awaitAssertion(() -> assertThat(tryLock("member")).isTrue());
-    awaitAssertion(() -> assertThat(pullBodies(0)).hasSize(1));
-    startLongPoll(1);
+    assertThat(tryLock("member")).isTrue();
+    assertThat(pullBodies(1)).containsExactly("paid");
+    startLongPoll(2);
 
-    tool.writeRequest(
-        RawClient.createRequest(
-            RequestCode.INVOKE_BROKER_TO_RESET_OFFSET,
-            Map.of("group", group, "topic", topic, "timestamp", 1),
-            ""));
+    assertSuccess(requestTopicReset(tool, topic, 1));
 
     // A long poll can also end at its timeout.
     while (consumer.readResponse().getCode() != ResponseCode.PULL_OFFSET_MOVED) {
-      startLongPoll(1);
+      startLongPoll(2);
     }
-    assertThat(tryLock("member")).as("lock of the successor").isFalse();
+    assertThat(tryLock(tool, "other")).as("lock before the member's release").isFalse();
+    assertThat(pullAllBodies(0)).containsExactly("created", "paid");
+    queueNumber = 0;
+    assertThat(pullBodies(0)).as("messages of the parent").isEmpty();
   }
 
   @Test
@@ -765,61 +748,19 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  void replayOfAPredecessorWaitsForItsSuccessorInAnotherBrokerGroup() throws Exception {
-    AdminClient admin = openNativeClient().newAdminClient();
-    String movedTopic = createName("moved");
-    admin.createTopic(movedTopic, 1, TopicSettings.NONE);
-    int oldGroupId = admin.describeCluster().getTopic(movedTopic).listGroupIds().getFirst();
-    RawClient oldGroup = addResource(new RawClient(3 * oldGroupId));
-    RawClient newGroup = addResource(new RawClient(3 * (1 - oldGroupId)));
-    Map<String, ?> send = Map.of("a", group, "b", movedTopic, "e", 0, "i", "");
-    Map<String, ?> queue =
-        Map.of("consumerGroup", group, "topic", movedTopic, "queueId", 0, "commitOffset", 1);
-    String lockBody = createLockBody("member").replace(topic, movedTopic);
-    assertSuccess(oldGroup.invokeRequest(RequestCode.SEND_MESSAGE_V2, send, "created"));
-    assertSuccess(oldGroup.invokeRequest(RequestCode.UPDATE_CONSUMER_OFFSET, queue, ""));
-    admin.getGrowth().raiseQueueCount(movedTopic, TestCluster.GROUP_COUNT);
-    awaitAssertion(() -> assertThat(requestLocks(newGroup, lockBody)).contains(movedTopic));
-
-    var groups = admin.getConsumerGroups();
-    groups.applyReset(groups.planReset(group, movedTopic, ResetTarget.toEarliest()));
-
-    assertThat(requestLocks(oldGroup, lockBody))
-        .as("lock of the predecessor")
-        .doesNotContain(movedTopic);
-    assertSuccess(newGroup.invokeRequest(RequestCode.UNLOCK_BATCH_MQ, Map.of(), lockBody));
-    awaitAssertion(() -> assertThat(requestLocks(oldGroup, lockBody)).contains(movedTopic));
-  }
-
-  @Test
-  void orderlyMemberDiscardsItsBufferBeforeItRegainsAResetSuccessor() throws Exception {
-    lockSuccessor();
-    // The release has the same effect on the leader as an expiry.
-    assertSuccess(
-        consumer.invokeRequest(RequestCode.UNLOCK_BATCH_MQ, Map.of(), createLockBody("member")));
-    var groups = openNativeClient().newAdminClient().getConsumerGroups();
-    groups.applyReset(groups.planReset(group, topic, ResetTarget.toEarliest()));
-    queueNumber = 0;
-    assertThat(queryOffset(consumer)).isEqualTo("0");
-    commitOffset(3);
-
-    queueNumber = 1;
-    assertLockRequiresReset();
-  }
-
-  @Test
-  void reconnectedMemberDiscardsItsBufferBeforeItRegainsAFinishedPredecessor() throws Exception {
-    lockSuccessor();
+  void reconnectedMemberDiscardsItsBufferBeforeItRegainsASplitQueue() throws Exception {
+    lockChild();
     reconnectConsumer();
-
     queueNumber = 0;
+
     assertLockRequiresReset();
+
     assertThat(queryOffset(consumer)).isEqualTo("3");
   }
 
   @Test
-  void reconnectedMemberKeepsASealedQueueAtItsGroupsOffset() throws Exception {
-    lockSuccessor();
+  void reconnectedMemberKeepsASplitQueueAtItsGroupsOffset() throws Exception {
+    lockChild();
     reconnectConsumer();
 
     queueNumber = 0;
@@ -829,52 +770,56 @@ class OffsetSequenceTest extends Scenario {
     assertThat(tryLock("member")).isTrue();
   }
 
-  /** A tool asks one broker group after another, in any order and at any pace. */
   @Test
-  void resetOfAPredecessorRewindsItsSuccessorInAnotherBrokerGroup() throws Exception {
+  void resetRewindsAChildInAnotherBrokerGroup() throws Exception {
     AdminClient admin = openNativeClient().newAdminClient();
     String movedTopic = createName("moved");
     admin.createTopic(movedTopic, 1, TopicSettings.NONE);
-    int oldGroupId = admin.describeCluster().getTopic(movedTopic).listGroupIds().getFirst();
-    RawClient oldGroup = addResource(new RawClient(3 * oldGroupId));
-    RawClient newGroup = addResource(new RawClient(3 * (1 - oldGroupId)));
-    Map<String, ?> send = Map.of("a", group, "b", movedTopic, "e", 0, "i", "");
-    Map<String, ?> queue =
-        Map.of("consumerGroup", group, "topic", movedTopic, "queueId", 0, "commitOffset", 1);
-    assertSuccess(oldGroup.invokeRequest(RequestCode.SEND_MESSAGE_V2, send, "created"));
-    assertSuccess(oldGroup.invokeRequest(RequestCode.UPDATE_CONSUMER_OFFSET, queue, ""));
+    int homeGroupId = admin.describeCluster().getTopic(movedTopic).listGroupIds().getFirst();
+    RawClient home = addResource(new RawClient(3 * homeGroupId));
+    IntFunction<Map<String, ?>> queue =
+        number ->
+            Map.of(
+                "consumerGroup", group, "topic", movedTopic, "queueId", number, "commitOffset", 2);
+    for (String key : List.of(createKey(0), createKey(15))) {
+      assertSuccess(
+          home.invokeRequest(
+              RequestCode.SEND_MESSAGE_V2,
+              Map.of("a", group, "b", movedTopic, "e", 0, "i", SHARDING_KEY + "\1" + key),
+              "created"));
+    }
+    assertSuccess(home.invokeRequest(RequestCode.UPDATE_CONSUMER_OFFSET, queue.apply(0), ""));
     // With a queue for each broker group, half of the topic moves.
     admin.getGrowth().raiseQueueCount(movedTopic, TestCluster.GROUP_COUNT);
     awaitAssertion(
-        () -> assertSuccess(newGroup.invokeRequest(RequestCode.QUERY_CONSUMER_OFFSET, queue, "")));
-    assertSuccess(newGroup.invokeRequest(RequestCode.SEND_MESSAGE_V2, send, "paid"));
-    assertSuccess(newGroup.invokeRequest(RequestCode.UPDATE_CONSUMER_OFFSET, queue, ""));
+        () -> assertThat(admin.describeCluster().getTopic(movedTopic).listGroupIds()).hasSize(2));
 
-    assertSuccess(
-        oldGroup.invokeRequest(
-            RequestCode.INVOKE_BROKER_TO_RESET_OFFSET,
-            Map.of("group", group, "topic", movedTopic, "timestamp", 1),
-            ""));
-
-    assertThat(newGroup.invokeRequest(RequestCode.QUERY_CONSUMER_OFFSET, queue, "").getExtFields())
-        .containsEntry("offset", "0");
+    for (List<String> expectedOffsets : List.of(List.of("2", "2"), List.of("0", "1"))) {
+      for (int number = 0; number < 2; number++) {
+        assertThat(
+                home.invokeRequest(RequestCode.QUERY_CONSUMER_OFFSET, queue.apply(number), "")
+                    .getExtFields())
+            .as("offset of queue %d", number)
+            .containsEntry("offset", expectedOffsets.get(number));
+      }
+      assertSuccess(requestTopicReset(home, movedTopic, 1));
+    }
   }
 
   @Test
-  void resetMovesAMemberBeforeTheMessagesThatWaitForATransaction() throws Exception {
+  void resetToTheEndKeepsTheMessagesThatWaitForATransaction() throws Exception {
     commitOffset(0);
-    PomeloClient client = openNativeClient();
-    Message.Builder message = Message.builder(topic).key(createKeyOfFirstQueue());
-    addResource(client.newTransactionProducer(group, _ -> TransactionState.UNKNOWN))
-        .prepare(message.body("created").build());
+    String transactionId = sendHalfMessage(childKeyProperty);
     splitQueue();
-    addResource(client.newProducer()).send(message.body("paid").build());
+    sendMessage("paid", childKeyProperty);
     sendHeartbeat(LITE_PULL, CLUSTERING);
 
     assertSuccess(requestTopicReset(tool, topic, -1));
 
-    assertThat(queryOffset(tool)).as("offset of the successor").isEqualTo("0");
-    assertMovedToStart(1);
+    assertThat(queryOffset(tool)).as("offset of the child").isEqualTo("0");
+    assertMovedToStart(0);
+    endTransaction(transactionId, MessageSysFlag.TRANSACTION_COMMIT_TYPE);
+    awaitAssertion(() -> assertThat(pullBodies(0)).containsExactly("created", "paid"));
   }
 
   @ParameterizedTest
@@ -921,10 +866,10 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  void resetOfAPredecessorWaitsForANativeCallInItsSuccessor() throws Exception {
+  void replayAfterASplitFollowsTheNativeCallOfItsKey() throws Exception {
     PomeloClient client = openNativeClient();
     Producer nativeProducer = addResource(client.newProducer());
-    Message.Builder message = Message.builder(topic).key(createKeyOfFirstQueue());
+    Message.Builder message = Message.builder(topic).key(childKey);
     nativeProducer.send(message.body("created").build());
     commitOffset(1);
     splitQueue();
@@ -945,8 +890,11 @@ class OffsetSequenceTest extends Scenario {
     try {
       awaitAssertion(() -> assertThat(bodies).containsExactly("paid"));
       Thread.ofVirtual().start(reset);
-      assertThatThrownBy(() -> reset.get(1, TimeUnit.SECONDS), "reset during the call")
-          .isInstanceOf(TimeoutException.class);
+      Awaitility.await("no replay during the call")
+          .during(Duration.ofSeconds(1))
+          .atMost(TIMEOUT)
+          .dontCatchUncaughtExceptions()
+          .until(() -> bodies.size() == 1);
     } finally {
       callEnd.countDown();
     }
@@ -966,13 +914,14 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  void newGroupThatReadsAShortPredecessorReadsAllOfItsSuccessor() throws Exception {
-    sendMessages(1);
+  void newGroupReadsAllOfAKeyInAShortChild() throws Exception {
+    sendMessage("created", childKeyProperty);
     splitQueue();
-    fillLongQueue();
+    sendMessage("paid", childKeyProperty);
     sendHeartbeat(PUSH, CLUSTERING);
 
-    assertThat(queryOffset(consumer)).as("start of the successor").isEqualTo("0");
+    assertThat(queryOffset(consumer)).as("start of the child").isEqualTo("0");
+    assertThat(pullAllBodies(0)).containsExactly("created", "paid");
   }
 
   @Test
@@ -1067,29 +1016,7 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  void replayOfAPredecessorWaitsUntilItsSuccessorIsUnlocked() throws Exception {
-    sendMessages(3);
-    commitOffset(3);
-    splitQueue();
-    sendHeartbeat(PUSH, CLUSTERING);
-    sendMessage("later", "");
-    awaitAssertion(() -> assertThat(tryLock("member")).isTrue());
-
-    // This number selects all queues.
-    queueNumber = -1;
-    resetToEarliest();
-
-    queueNumber = 0;
-    assertThat(tryLock("member")).as("lock of the predecessor").isFalse();
-    queueNumber = 1;
-    assertSuccess(
-        consumer.invokeRequest(RequestCode.UNLOCK_BATCH_MQ, Map.of(), createLockBody("member")));
-    queueNumber = 0;
-    awaitAssertion(() -> assertThat(tryLock("member")).isTrue());
-  }
-
-  @Test
-  void orderlyMemberDiscardsItsBufferBeforeItRegainsAFinishedPredecessor() throws Exception {
+  void orderlyMemberDiscardsItsBufferBeforeItRegainsASplitQueue() throws Exception {
     sendMessages(3);
     sendHeartbeat(PUSH, CLUSTERING);
     assertThat(tryLock("member")).isTrue();
@@ -1230,60 +1157,72 @@ class OffsetSequenceTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void newGroupStartsBeforeTheMessagesBehindASealedQueuesTransaction(boolean isCommitted)
+  void newGroupStartsBeforeTheMessagesBehindATransactionOfTheParent(boolean isCommitted)
       throws Exception {
-    String keyProperty = SHARDING_KEY + "\1" + createKeyOfFirstQueue();
     fillLongQueue();
-    String transactionId = sendHalfMessage(keyProperty);
+    String transactionId = sendHalfMessage(childKeyProperty);
     splitQueue();
-    fillLongQueue();
-    sendMessage("paid", keyProperty);
-    Thread.sleep(5);
+    sendMessage("paid", childKeyProperty);
     sendHeartbeat(PUSH, CLUSTERING);
-    queueNumber = 0;
-    assertThat(queryOffset(consumer)).as("start of the predecessor").isEqualTo("101000");
     if (isCommitted) {
       endTransaction(transactionId, MessageSysFlag.TRANSACTION_COMMIT_TYPE);
-      awaitAssertion(() -> assertThat(pullBodies(101_000)).containsExactly("created"));
     }
 
-    queueNumber = 1;
-    assertThat(queryOffset(consumer))
-        .asLong()
-        .as("start of the successor")
-        .isLessThanOrEqualTo(101_000);
+    assertThat(queryOffset(consumer)).as("start of the child").isEqualTo("101000");
+
+    endTransaction(transactionId, MessageSysFlag.TRANSACTION_COMMIT_TYPE);
+    awaitAssertion(() -> assertThat(pullBodies(101_000)).containsExactly("created", "paid"));
+  }
+
+  /** The node does not know the time of {@code CONSUME_FROM_TIMESTAMP} before the search. */
+  @Test
+  void startByTimeInAChildPrecedesATransactionOfTheParent() throws Exception {
+    String transactionId = sendHalfMessage(childKeyProperty);
+    splitQueue();
+    sendMessage("paid", childKeyProperty);
+    long startMs = System.currentTimeMillis();
+    endTransaction(transactionId, MessageSysFlag.TRANSACTION_COMMIT_TYPE);
+    sendMessage("shipped", childKeyProperty);
+
+    assertThat(
+            invokeOnQueue(
+                    tool, RequestCode.SEARCH_OFFSET_BY_TIMESTAMP, Map.of("timestamp", startMs))
+                .getExtFields())
+        .containsEntry("offset", "0");
+    assertThat(pullBodies(0)).containsExactly("created", "paid", "shipped");
   }
 
   @Test
-  void newGroupStartsAtTheEndOfASuccessorThatAwaitsNoTransaction() throws Exception {
+  void newGroupStartsAtTheEndOfALongChild() throws Exception {
     fillLongQueue();
     splitQueue();
-    fillLongQueue();
+    sendMessage("earlier", "");
+    // A start includes the messages of its own millisecond.
+    Thread.sleep(5);
     sendHeartbeat(PUSH, CLUSTERING);
 
-    assertThat(queryOffset(consumer)).as("start of the successor").isEqualTo("101000");
+    assertThat(queryOffset(consumer)).as("start of the child").isEqualTo("101001");
   }
 
   @Test
-  void newBroadcastConsumerStartsBeforeTheMessagesBehindASealedQueuesTransaction()
-      throws Exception {
-    String keyProperty = SHARDING_KEY + "\1" + createKeyOfFirstQueue();
+  void newBroadcastConsumerGetsTheMessagesBehindATransactionOfTheParent() throws Exception {
     sendMessages(1);
-    sendHalfMessage(keyProperty);
+    String transactionId = sendHalfMessage(childKeyProperty);
     splitQueue();
-    sendMessage("paid", keyProperty);
-    readTopic(topic, 2);
+    sendMessage("paid", childKeyProperty);
     sendHeartbeat(PUSH, BROADCASTING);
     for (queueNumber = 0; queueNumber < 2; queueNumber++) {
       queryEndOffset();
     }
-
     queueNumber = 1;
-    assertThat(pullBodies(1)).as("first messages of the successor").containsExactly("paid");
+
+    endTransaction(transactionId, MessageSysFlag.TRANSACTION_COMMIT_TYPE);
+
+    awaitAssertion(() -> assertThat(pullBodies(1)).containsExactly("created", "paid"));
   }
 
   @Test
-  void newBroadcastConsumerStartsASuccessorAtItsSubscription() throws Exception {
+  void newBroadcastConsumerStartsAChildAtItsSubscription() throws Exception {
     sendMessages(1);
     splitQueue();
     sendMessage("earlier", "");
@@ -1297,7 +1236,7 @@ class OffsetSequenceTest extends Scenario {
     }
 
     queueNumber = 1;
-    assertThat(pullBodies(2)).as("first messages of the successor").containsExactly("later");
+    assertThat(pullBodies(3)).as("first messages of the child").containsExactly("later");
   }
 
   /** Its first heartbeat follows {@code start()} by 1 s. */
@@ -1412,8 +1351,18 @@ class OffsetSequenceTest extends Scenario {
                 25_000)));
   }
 
-  /** Selects the first successor, once the node knows it. */
-  private void lockSuccessor() throws Exception {
+  /** Locks queue 0, and pulls three messages of a key that a split gives to queue 1. */
+  private void startOrderlyMember() throws Exception {
+    for (String body : List.of("created", "paid", "packed")) {
+      sendMessage(body, childKeyProperty);
+    }
+    sendHeartbeat(PUSH, CLUSTERING);
+    assertThat(tryLock("member")).isTrue();
+    assertThat(queryOffset(consumer)).isEqualTo("0");
+    assertThat(pullBodies(0)).hasSize(3);
+  }
+
+  private void lockChild() throws Exception {
     sendMessages(3);
     commitOffset(3);
     splitQueue();
@@ -1443,6 +1392,7 @@ class OffsetSequenceTest extends Scenario {
     consumer.setResponseBody(RequestCode.GET_CONSUMER_RUNNING_INFO, info.encode());
   }
 
+  /** Selects the new child, once the node knows it. */
   private void splitQueue() {
     openNativeClient()
         .newAdminClient()
@@ -1483,6 +1433,10 @@ class OffsetSequenceTest extends Scenario {
                   Map.of("readQueueNums", 1, "writeQueueNums", 1, "perm", 6)));
           sendMessages(5);
         });
+    String endOffset =
+        invokeOnQueue(tool, RequestCode.GET_MAX_OFFSET, Map.of()).getExtFields().get("offset");
+    secondBase = Long.parseLong(endOffset) / BASE_STEP * BASE_STEP;
+    assertThat(secondBase).isPositive();
   }
 
   private void lockInEarlierProcess() throws Exception {
@@ -1503,11 +1457,21 @@ class OffsetSequenceTest extends Scenario {
 
   /** The first queue of each layout has the lowest hashes. */
   private static String createKeyOfFirstQueue() {
+    return createKey(0);
+  }
+
+  /** Returns a key of queue 0 that {@link #splitQueue} gives to queue 1. */
+  private static String createChildKey() {
+    return createKey(6);
+  }
+
+  private static String createKey(int sixteenth) {
     return Stream.generate(() -> createName("key"))
         .filter(
             name ->
                 KeyHash.getRoutingHash(KeyHash.hashKey(name.getBytes(UTF_8)))
-                    < KeyHash.ROUTING_HASH_COUNT / 16)
+                        / (KeyHash.ROUTING_HASH_COUNT / 16)
+                    == sixteenth)
         .findFirst()
         .orElseThrow();
   }
@@ -1581,7 +1545,11 @@ class OffsetSequenceTest extends Scenario {
   }
 
   private boolean tryLock(String clientId) throws Exception {
-    return requestLocks(consumer, createLockBody(clientId)).contains(topic);
+    return tryLock(consumer, clientId);
+  }
+
+  private boolean tryLock(RawClient client, String clientId) throws Exception {
+    return requestLocks(client, createLockBody(clientId)).contains(topic);
   }
 
   private static String requestLocks(RawClient client, String lockBody) throws Exception {
@@ -1639,6 +1607,17 @@ class OffsetSequenceTest extends Scenario {
 
   private List<String> pullBodies(long offset) throws Exception {
     return decodeBodies(pullQueue(offset));
+  }
+
+  /** A response can end where a queue's inherited messages do. */
+  private List<String> pullAllBodies(long offset) throws Exception {
+    List<String> bodies = new ArrayList<>();
+    for (RemotingCommand response = pullQueue(offset);
+        response.getCode() == ResponseCode.SUCCESS;
+        response = pullQueue(Long.parseLong(response.getExtFields().get("nextBeginOffset")))) {
+      bodies.addAll(decodeBodies(response));
+    }
+    return bodies;
   }
 
   private List<String> pullLiteBodies(long offset) throws Exception {

@@ -561,8 +561,7 @@ class RepeatedSendTest extends Scenario {
                 false)
             .convertMessages(
                 new Gateway(cluster, 0, 0, HostAddress.UNKNOWN, () -> false),
-                topic,
-                -1,
+                new io.pomelo.connector.cluster.MessageQueue(topic, "", -1),
                 List.of(content))
             .getFirst();
     SendDeadline deadline =

@@ -9,7 +9,7 @@ import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.connector.cluster.BrokerDirectory;
 import io.pomelo.connector.cluster.Gateway;
-import io.pomelo.connector.cluster.LocalTopic;
+import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.connector.cluster.MessageReader;
 import io.pomelo.connector.message.HostAddress;
 import io.pomelo.connector.message.MessageProperties;
@@ -140,7 +140,11 @@ public final class SendService {
         .thenCompose(_ -> gateway.loadMetadataWithTopic(send.topic()))
         .thenCompose(
             metadata ->
-                send.queueNumber() < 0 || getTopic(request).acceptsSendsTo(send.queueNumber())
+                send.queueNumber() < 0
+                        || gateway
+                            .getQueues()
+                            .getTopic(send.topic(), request.getBrokerName())
+                            .acceptsSendsTo(send.queueNumber())
                     ? CompletableFuture.completedFuture(metadata)
                     : gateway.loadLatestMetadata())
         .thenCompose(_ -> storeAndRespond(request, send, deadline, windowRelease));
@@ -158,7 +162,10 @@ public final class SendService {
     List<CompletableFuture<Acknowledgement>> results =
         sends.relayMessages(
             request.getConnection(),
-            sender.convertMessages(gateway, getTopic(request), send.queueNumber(), send.messages()),
+            sender.convertMessages(
+                gateway,
+                new MessageQueue(send.topic(), request.getBrokerName(), send.queueNumber()),
+                send.messages()),
             deadline,
             (message, attemptDeadline) ->
                 message.isTransactional()
@@ -169,10 +176,6 @@ public final class SendService {
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> collectResults(results))
         .thenCompose(acknowledgements -> createResponse(send, acknowledgements));
-  }
-
-  private LocalTopic getTopic(RemotingRequest request) {
-    return gateway.getQueues().getTopic(request.getTopic(), request.getBrokerName());
   }
 
   private static void checkTransaction(SendRequest send, RocketMqMessage message) {

@@ -9,7 +9,9 @@ import io.pomelo.client.producer.BatchingProducer;
 import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.runtime.ServerAddress;
 import io.pomelo.connector.ConnectorOptions;
+import io.pomelo.connector.cluster.BrokerNames;
 import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.connector.cluster.MessageReader;
 import io.pomelo.connector.message.DueTimes;
 import io.pomelo.connector.message.HostAddress;
@@ -129,7 +131,8 @@ final class SimulatedConnector {
       OpenTransaction check) {
     MessageId id = Objects.requireNonNull(MessageId.tryParse(check.transactionId()));
     return reader
-        .getLookups().findHalfMessage(id)
+        .getLookups()
+        .findHalfMessage(id)
         .thenApply(
             found ->
                 found.map(
@@ -246,8 +249,10 @@ final class SimulatedConnector {
                 "", PRODUCER_GROUP, address, send.requestId(), /* isOneWay= */ false)
             .convertMessages(
                 gateway,
-                gateway.getQueues().getTopic(CallHistory.TOPIC, gateway.getGroupId()),
-                send.queueNumber(),
+                new MessageQueue(
+                    CallHistory.TOPIC,
+                    BrokerNames.formatName(gateway.getGroupId()),
+                    send.queueNumber()),
                 List.of(message));
       }
       return List.of(

@@ -12,13 +12,16 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.AssignmentId;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest.InheritedCommit;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
+import io.pomelo.protocol.consumer.CommitSource;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.HeldLease;
 import io.pomelo.protocol.consumer.LeasedKeys;
 import io.pomelo.protocol.consumer.LockQueuesRequest;
 import io.pomelo.protocol.consumer.LockQueuesResponse;
 import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.consumer.QueueAncestry;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.UpdateKeyLeasesRequest.Report;
 import io.pomelo.protocol.frame.FrameType;
@@ -33,6 +36,7 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -209,6 +213,46 @@ class KeyLeaseTest {
     changeLock(HOLDER, releasedId, /* release= */ true);
 
     assertThat(changeLock(HOLDER + 1, CHILD_ID, /* release= */ false)).isTrue();
+  }
+
+  @Test
+  void inheritedCommitCountsOnlyFromTheChildsWatermark() {
+    changeLock(HOLDER, 0, /* release= */ false);
+    commitOffset(0, 2);
+    splitQueue();
+
+    commitInChild(3, 5, /* isFinal= */ false);
+    assertThat(getProgress(CHILD_ID).watermark())
+        .as("watermark after a commit with a gap")
+        .isEqualTo(2);
+    commitInChild(2, 5, /* isFinal= */ false);
+    assertThat(changeLock(HOLDER + 1, CHILD_ID, /* release= */ false)).isFalse();
+    commitInChild(2, 7, /* isFinal= */ true);
+
+    assertThat(getProgress(CHILD_ID).watermark()).isEqualTo(7);
+    assertThat(changeLock(HOLDER + 1, CHILD_ID, /* release= */ false)).isTrue();
+  }
+
+  @Test
+  void ancestrySurvivesARestart() {
+    splitQueue();
+    fixture.publishCheckpoint();
+    fixture.restart();
+
+    assertThat(
+            Stream.of(0, CHILD_ID)
+                .map(queueId -> fixture.getBroker().getQueues().getAncestry(queueId)))
+        .containsExactly(
+            new QueueAncestry(QueueAncestry.NO_PARENT, 0, 10), new QueueAncestry(0, 10, 0));
+  }
+
+  private void commitInChild(long startOffset, long endOffset, boolean isFinal) {
+    InheritedCommit commit =
+        new InheritedCommit(
+            CHILD_ID, startOffset, endOffset, isFinal, new CommitSource(HOLDER, 1, 1));
+    execute(
+        FrameType.COMMIT_OFFSETS,
+        new CommitOffsetsRequest(GROUP, 0, List.of(), List.of(), List.of(), List.of(commit)));
   }
 
   private TestMember join(long memberId) {
