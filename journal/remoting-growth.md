@@ -40,20 +40,20 @@ A recreated topic can put a name into any group, which does not know the old que
 
 | With | Behavior | Test |
 |---|---|---|
-| A move | Names, bases, locks and open transactions stay | `ShardMoveTest` |
+| A move | Names, bases, locks, ids and open transactions stay | `ShardMoveTest`, `OffsetSequenceTest` |
 | A failover or reconnection | Fences and ancestry are replicated. Served offsets are lost, which repeats messages | `OffsetSequenceTest` (reconnected members) |
 | A reset | An inherited commit needs the same confirmation as any other | `KeyLeaseTest`, `OffsetSequenceTest` |
 | An open transaction, a timer | They enter the key's one queue | `OffsetSequenceTest`, `StoppedBroadcastTest` |
 | A topic's deletion | Every group raises the name's base | `ShardMoveTest` |
 | A restore | Later restores extend an imported queue's epochs | `OffsetEpochTableTest` |
 | Format version 3 | No range, ancestry or inherited commit is sent | |
-| gRPC clients | Their node is a native member, and receipts name native ids | `grpc-tests` |
+| gRPC clients | Their node is a native member, and receipts name native ids. A receipt stays valid under the key lease of its call (`KeyLeaseHolder`). At first it ended with the assignment, so each split, move or rebalance answered acknowledgements with code 40013 | `ReceiptScenarioTest` |
 
 ## What remains, in order
 
 1. A group that is added after a topic's deletion has not raised that name's base. Derive bases without a table; see [remoting-positions.md](remoting-positions.md).
 2. A broadcast lite-pull consumer stores no offset for a child until it polls a message. If it crashes before that, but after it has committed in the parent, it skips the child's messages in between.
-3. The redirect to another group's followers, send-backs and offset ids after a move have no test. Consumers are not in the simulator.
+3. The redirect to another group's followers, and the refusal of a request without a broker name, have no test. Consumers are not in the simulator.
 4. A pull below a split offset reads only as many offsets as it wants messages, so a narrow child's backlog takes more pulls.
 5. All sends to a broker pass its master, wherever its queues are. A master for each client host among the owners would spread them.
 6. Sealed queues still appear in `LocalTopic`, `WithheldQueues`, `PullService.computeWait` and `SharedFilters`, for as long as a cluster has unconverted ones. `MARK_NEW_CONSUMER` and `CHECK_NEW_CONSUMER` serve only nodes of 0.3.

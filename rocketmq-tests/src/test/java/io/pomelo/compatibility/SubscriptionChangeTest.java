@@ -34,13 +34,13 @@ class SubscriptionChangeTest extends Scenario {
         .raiseQueueCount(topic, 2 * TestCluster.GROUP_COUNT);
     List<String> bodies = createBodies(100);
     sendKeyed(producer, bodies);
-    awaitQueueCount(running, 3 * TestCluster.GROUP_COUNT);
+    awaitQueueCount(running, 2 * TestCluster.GROUP_COUNT);
     awaitBodies(received, bodies);
     assertThat(received).hasSize(bodies.size() + 1);
 
     DefaultMQPushConsumer added = createBroadcastConsumer();
     List<MessageExt> receivedByAdded = consumeConcurrently(added);
-    awaitQueueCount(added, 3 * TestCluster.GROUP_COUNT);
+    awaitQueueCount(added, 2 * TestCluster.GROUP_COUNT);
     List<String> laterBodies = bodies.stream().map(body -> "later-" + body).toList();
     sendKeyed(producer, laterBodies);
     awaitBodies(receivedByAdded, laterBodies);

@@ -166,6 +166,7 @@ public final class OwnerRequests {
 
   static boolean isMissingQueue(Throwable failure) {
     return Failures.unwrapFailure(failure) instanceof PomeloException e
-        && e.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND;
+        && (e.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND
+            || e.getErrorCode() == ErrorCode.QUEUE_SEALED);
   }
 }

@@ -62,9 +62,7 @@ class BroadcastSequenceTest extends Scenario {
           .containsEntry("nextBeginOffset", "0");
     }
     for (int number = 1; number < 4; number++) {
-      assertThat(pullQueue(consumer, number, 0).getBody())
-          .as("messages of queue %d", number)
-          .isNotEmpty();
+      assertThat(hasMessage(consumer, number)).as("messages of queue %d", number).isTrue();
     }
   }
 
@@ -80,7 +78,7 @@ class BroadcastSequenceTest extends Scenario {
                     .body("missed")
                     .deliverAt(Instant.now().minusSeconds(3000))
                     .build());
-            assertThat(pullQueue(observer, number, 0).getBody()).isNotEmpty();
+            assertThat(hasMessage(observer, number)).isTrue();
           });
     }
   }
@@ -125,5 +123,16 @@ class BroadcastSequenceTest extends Scenario {
             "maxMsgNums",
             1024);
     return consumer.invokeRequest(RequestCode.PULL_MESSAGE, fields, "");
+  }
+
+  /** A response can cover only offsets of other queues' messages. */
+  private boolean hasMessage(RawClient consumer, int number) throws Exception {
+    RemotingCommand response = pullQueue(consumer, number, 0);
+    while (response.getCode() == ResponseCode.PULL_RETRY_IMMEDIATELY) {
+      response =
+          pullQueue(
+              consumer, number, Long.parseLong(response.getExtFields().get("nextBeginOffset")));
+    }
+    return response.getCode() == ResponseCode.SUCCESS;
   }
 }

@@ -807,6 +807,96 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
+  void offsetIdsAndRecallHandlesSurviveAMove() throws Exception {
+    AdminClient admin = openNativeClient().newAdminClient();
+    String movedTopic = createName("moved");
+    admin.createTopic(movedTopic, 1, TopicSettings.NONE);
+    int homeGroupId = admin.describeCluster().getTopic(movedTopic).listGroupIds().getFirst();
+    RawClient home = addResource(new RawClient(3 * homeGroupId));
+    List<Map<String, String>> results = new ArrayList<>();
+    for (String delay : List.of("", "\2TIMER_DELAY_SEC\1" + 3600)) {
+      for (int sixteenth : List.of(0, 15)) {
+        String properties =
+            SHARDING_KEY
+                + "\1"
+                + createKey(sixteenth)
+                + "\2UNIQ_KEY\1key-"
+                + results.size()
+                + delay;
+        results.add(
+            assertSuccess(
+                    home.invokeRequest(
+                        RequestCode.SEND_MESSAGE_V2,
+                        Map.of("a", group, "b", movedTopic, "e", 0, "i", properties),
+                        "body-" + results.size()))
+                .getExtFields());
+      }
+    }
+    // With a queue for each broker group, half of the topic moves.
+    admin.getGrowth().raiseQueueCount(movedTopic, TestCluster.GROUP_COUNT);
+    awaitAssertion(
+        () -> assertThat(admin.describeCluster().getTopic(movedTopic).listGroupIds()).hasSize(2));
+
+    for (int number = 0; number < 2; number++) {
+      Map<String, ?> pull =
+          Map.of(
+              "consumerGroup",
+              group,
+              "topic",
+              movedTopic,
+              "queueId",
+              number,
+              "queueOffset",
+              0,
+              "maxMsgNums",
+              32);
+      var delivered =
+          MessageDecoder.decodes(
+                  ByteBuffer.wrap(
+                      assertSuccess(home.invokeRequest(RequestCode.PULL_MESSAGE, pull, ""))
+                          .getBody()))
+              .getFirst();
+      assertSuccess(
+          home.invokeRequest(
+              RequestCode.CONSUMER_SEND_MSG_BACK,
+              Map.of(
+                  "group",
+                  group,
+                  "offset",
+                  delivered.getCommitLogOffset(),
+                  "originMsgId",
+                  delivered.getMsgId(),
+                  "delayLevel",
+                  -1),
+              ""));
+    }
+    assertThat(getBodies(readTopic("%DLQ%" + group, 2)))
+        .containsExactlyInAnyOrder("body-0", "body-1");
+    for (int index = 0; index < results.size(); index++) {
+      long position = MessageDecoder.decodeMessageId(results.get(index).get("msgId")).getOffset();
+      assertThat(
+              decodeBodies(
+                  assertSuccess(
+                      home.invokeRequest(
+                          RequestCode.VIEW_MESSAGE_BY_ID, Map.of("offset", position), ""))))
+          .containsExactly("body-" + index);
+    }
+    for (Map<String, String> timer : results.subList(2, 4)) {
+      assertSuccess(
+          home.invokeRequest(
+              RequestCode.RECALL_MESSAGE,
+              Map.of(
+                  "topic",
+                  movedTopic,
+                  "producerGroup",
+                  group,
+                  "recallHandle",
+                  timer.get("recallHandle")),
+              ""));
+    }
+  }
+
+  @Test
   void resetToTheEndKeepsTheMessagesThatWaitForATransaction() throws Exception {
     commitOffset(0);
     String transactionId = sendHalfMessage(childKeyProperty);

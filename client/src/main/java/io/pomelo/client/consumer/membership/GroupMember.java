@@ -324,7 +324,7 @@ public final class GroupMember implements MessageSource, NodeListener {
           "The lease of a member of consumer group {} expired in broker group {}; joining again",
           context.options().consumerGroup(),
           queues.getGroupId());
-      membership.getStream().close();
+      membership.discard();
       membership = null;
       dispatcher.dropQueues(queues.listQueues());
     }

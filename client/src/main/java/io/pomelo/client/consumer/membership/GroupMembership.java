@@ -65,7 +65,7 @@ final class GroupMembership {
     this.stream =
         new StreamReceiver(context, replicas, queues, dispatcher.getBudget(), membershipId);
     this.committer = new ProgressCommitter(context, leader, queues, membershipId);
-    this.leases = new HeldLeases(context, leader, membershipId);
+    this.leases = new HeldLeases(context, leader, membershipId, dispatcher::hasLease);
     this.releaser = new QueueReleaser(queues, dispatcher, committer, leases);
     queues.setMembershipId(membershipId);
     this.topics = topics;
@@ -83,6 +83,12 @@ final class GroupMembership {
 
   long getMembershipId() {
     return membershipId;
+  }
+
+  /** Ends a membership that the leader no longer knows. */
+  void discard() {
+    stream.close();
+    leases.markEnded();
   }
 
   StreamReceiver getStream() {

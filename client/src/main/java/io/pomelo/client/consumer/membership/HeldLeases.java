@@ -5,6 +5,7 @@ import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.LeaderChannel;
 import io.pomelo.client.consumer.context.ConsumerContext;
 import io.pomelo.client.consumer.queue.KeyFifo;
+import io.pomelo.client.consumer.queue.KeyLeaseHolder;
 import io.pomelo.client.consumer.queue.OwnedQueue;
 import io.pomelo.protocol.consumer.AssignmentId;
 import io.pomelo.protocol.consumer.HeldLease;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The key leases of one membership. It reports the running calls and the progress of each lease's
  * assignment whenever they change, until no call is left.
  */
-final class HeldLeases {
+final class HeldLeases implements KeyLeaseHolder {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final QueueProgress NO_PROGRESS = new QueueProgress(0, List.of());
 
@@ -45,12 +47,16 @@ final class HeldLeases {
   private final ConsumerContext context;
   private final LeaderChannel leader;
   private final long membershipId;
+  private final BooleanSupplier hasLease;
   private final Map<AssignmentId, Entry> entries = new LinkedHashMap<>();
   private boolean isAvailable;
   private boolean isDeclared;
   private boolean isInFlight;
+  private boolean hasEnded;
 
-  HeldLeases(ConsumerContext context, LeaderChannel leader, long membershipId) {
+  HeldLeases(
+      ConsumerContext context, LeaderChannel leader, long membershipId, BooleanSupplier hasLease) {
+    this.hasLease = hasLease;
     this.context = context;
     this.leader = leader;
     this.membershipId = membershipId;
@@ -61,6 +67,20 @@ final class HeldLeases {
     isDeclared |= status.isDeclared();
   }
 
+  void markEnded() {
+    hasEnded = true;
+  }
+
+  @Override
+  public boolean hasEnded() {
+    return hasEnded;
+  }
+
+  @Override
+  public boolean hasLease() {
+    return hasLease.getAsBoolean();
+  }
+
   boolean isAvailable() {
     return isAvailable;
   }
@@ -69,11 +89,12 @@ final class HeldLeases {
   void addLease(HeldLease lease) {
     Entry known = entries.get(lease.assignment());
     if (known == null || !known.lease.equals(lease)) {
-      entries.put(
-          lease.assignment(),
-          new Entry(
-              lease,
-              context.stoppingAssignments().findAssignment(lease.topicId(), lease.assignment())));
+      OwnedQueue queue =
+          context.stoppingAssignments().findAssignment(lease.topicId(), lease.assignment());
+      entries.put(lease.assignment(), new Entry(lease, queue));
+      if (queue != null) {
+        queue.setKeyLeaseHolder(this);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.pomelo.client.consumer.pool;
 
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.consumer.origin.OriginTopic;
+import io.pomelo.client.consumer.queue.KeyLeaseHolder;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -58,12 +59,14 @@ public final class DeferredCall {
 
   /** Returns whether an acknowledgement would never be committed. */
   public boolean isGrantLost() {
-    return task.getFifo().getQueue().isRemoved();
+    KeyLeaseHolder holder = task.getFifo().getQueue().getKeyLeaseHolder();
+    return holder == null ? task.getFifo().getQueue().isRemoved() : holder.hasEnded();
   }
 
   /** Without the lease, the assignment may be lost although {@link #isGrantLost} returns false. */
   public boolean hasLease() {
-    return task.getOwner().hasLease();
+    KeyLeaseHolder holder = task.getFifo().getQueue().getKeyLeaseHolder();
+    return holder == null ? task.getOwner().hasLease() : holder.hasLease();
   }
 
   /** Returns false if the handler's message exceeded the prefetch budget, and lacks its body. */

@@ -72,6 +72,7 @@ public final class OwnedQueue {
 
   private boolean stopped;
   private boolean removed;
+  private @Nullable KeyLeaseHolder keyLeaseHolder;
 
   /**
    * The end of the highest gap that a refetch has returned; see {@link #acknowledgeExpiredOffsets}.
@@ -411,6 +412,15 @@ public final class OwnedQueue {
   /** Returns whether the assignment has left its {@link OwnedQueues}. */
   public boolean isRemoved() {
     return removed;
+  }
+
+  /** Returns null unless the assignment has ended with a key lease. */
+  public @Nullable KeyLeaseHolder getKeyLeaseHolder() {
+    return keyLeaseHolder;
+  }
+
+  public void setKeyLeaseHolder(KeyLeaseHolder holder) {
+    keyLeaseHolder = holder;
   }
 
   void markRemoved() {

@@ -8,6 +8,7 @@ import io.pomelo.client.consumer.options.MessageSelector;
 import io.pomelo.client.consumer.options.Ordering;
 import io.pomelo.client.consumer.options.SubscribedTopic;
 import io.pomelo.client.consumer.queue.KeyFifo;
+import io.pomelo.client.consumer.queue.KeyLeaseHolder;
 import io.pomelo.client.consumer.queue.OwnedQueue;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.RestoreGeneration;
@@ -165,6 +166,7 @@ public final class SourceSet implements ConsumerKeys {
         || queue.getEpoch() > id.epoch()) {
       return false;
     }
+    queue.setKeyLeaseHolder(KeyLeaseHolder.PENDING);
     source.getDispatcher().dropQueues(List.of(queue));
     return true;
   }

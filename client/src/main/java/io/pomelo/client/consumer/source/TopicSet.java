@@ -4,6 +4,8 @@ import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.consumer.dispatch.HandlerDispatcher;
 import io.pomelo.client.consumer.options.SubscribedTopic;
+import io.pomelo.client.consumer.queue.KeyLeaseHolder;
+import io.pomelo.client.consumer.queue.OwnedQueue;
 import io.pomelo.client.consumer.queue.OwnedQueues;
 import io.pomelo.protocol.metadata.QueueRange;
 import java.util.List;
@@ -55,10 +57,12 @@ public final class TopicSet {
             ? topicsById.remove(topicId)
             : topicsById.put(topicId, topic);
     onTopicsChanged();
-    dispatcher.dropQueues(
+    List<OwnedQueue> departedQueues =
         queues.listTopicQueues(topicId).stream()
             .filter(queue -> !topic.hasQueue(groupId, queue.getQueueId()))
-            .toList());
+            .toList();
+    departedQueues.forEach(queue -> queue.setKeyLeaseHolder(KeyLeaseHolder.PENDING));
+    dispatcher.dropQueues(departedQueues);
     return ranges.stream()
         .anyMatch(
             range ->
