@@ -38,6 +38,8 @@ All tests are in `QueueHistoryTest`, unless they are named otherwise.
 | Searches and ids | The same results at each step | `searchesByTimeAndKeyGiveTheSameResultsWhereverTheHistoryIs`, `originalIdFindsItsMessageWhereverTheHistoryIs` |
 | The topic's deletion | Both groups drop it | `deletionFreesTheHistoryInBothGroups` |
 | A restore or an abandonment that loses it | The owner logs the gap | `ownerLogsTheLossOfHistoryThatItsSourceNoLongerHas` |
+| A move that the controller undoes | The source takes its queue back with all entries | `sourceServesItsMessagesAgainIfTheMoveIsUndone` |
+| A backup | Its cut pauses all leaders, so it has no release without the copy before it | None |
 | An overloaded or full target | The copy pauses | Each test pauses it with a lagging follower. A full disk is not tested |
 | Data of version 3 | The source reads routing hashes only for a split owner | The cases with version 3 |
 

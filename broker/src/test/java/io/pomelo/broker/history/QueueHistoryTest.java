@@ -333,6 +333,24 @@ class QueueHistoryTest {
     assertThat(reads.fetchBodies(queue)).isEqualTo(selectBodies(queue).subList(50, 300));
   }
 
+  @Test
+  void sourceServesItsMessagesAgainIfTheMoveIsUndone() {
+    createTopicWithHistory(200);
+    sendMessages(100, 200);
+    long moveId = cluster.beginMove(TOPIC, getQueue(0), 1);
+    cluster.advanceUntil(() -> getQueues(0).getMetadata().getAppliedMoveIds().contains(moveId));
+    cluster.advanceMs(3000);
+
+    // As when the controller abandons the target.
+    cluster.changeLayout(editor -> editor.endMove(moveId));
+    sendMessages(100, 200);
+
+    assertThat(getQueue(0).groupId()).isZero();
+    assertAllReadableAcrossRestarts();
+    awaitRelease();
+    assertAllReadableAcrossRestarts();
+  }
+
   private void assertImportedCopy(int groupId, long recordId) {
     MessageLocation location = locateMessage(groupId, recordId).decodeBody(MessageLocation::decode);
     assertThat(location.queueId()).isEqualTo(cluster.routeKey(TOPIC, "a").queueId());

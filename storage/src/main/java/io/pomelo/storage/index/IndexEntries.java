@@ -56,14 +56,14 @@ public final class IndexEntries extends EntryBatch {
 
   /** Returns false if the message became visible soon after the time in its record. */
   public boolean mayBeLate(int index) {
-    return part == null || part instanceof IndexPart.Inherited
+    return (part == null || part instanceof IndexPart.Inherited)
         ? getPosition(index) < getVisiblePosition(index)
         : (storedAttributes[index] & 1) != 0;
   }
 
   /** Returns the attribute of an imported or remote entry; see {@link #mayBeLate}. */
   public static long toImportedAttribute(long visibleAtMs, boolean mayBeLate) {
-    return visibleAtMs << 1 | (mayBeLate ? 1 : 0);
+    return (visibleAtMs << 1) | (mayBeLate ? 1 : 0);
   }
 
   /** Reads the records of the entries at {@code indexes}, which are present and not remote. */

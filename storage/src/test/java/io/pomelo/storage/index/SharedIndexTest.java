@@ -101,7 +101,7 @@ class SharedIndexTest {
   private void appendEntries(int queueId, int count, int parityMask) {
     for (int i = 0; i < count; i++) {
       long position = ++lastPosition;
-      index.append(queueId, position, 1, 1, 0, (position & parityMask) << 63 | 1, position);
+      index.append(queueId, position, 1, 1, 0, ((position & parityMask) << 63) | 1, position);
       environment.runUntilIdle(index::poll);
     }
   }
