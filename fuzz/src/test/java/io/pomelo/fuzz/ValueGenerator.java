@@ -73,6 +73,7 @@ final class ValueGenerator {
       case "QueueProgress" -> generateProgress();
       case "TopicMetadata" -> generateTopic();
       case "BootstrapPlan" -> generatePlan();
+      case "Move" -> generateRecord(chooseElement(List.of(valueClass.getPermittedSubclasses())));
       default ->
           valueClass.isEnum()
               ? chooseElement(List.of(valueClass.getEnumConstants()))

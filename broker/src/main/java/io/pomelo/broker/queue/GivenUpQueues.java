@@ -23,6 +23,8 @@ public final class GivenUpQueues {
   private static final String SECTION = "given-up-queues";
 
   /**
+   * One queue that has left.
+   *
    * @param layoutId the negative id under which the index store has the entries
    * @param ownerGroupId the group that took the queue over
    * @param namedQueueIds the ids that its records can name: its own, and its ancestors'

@@ -21,6 +21,8 @@ final class HiddenQueues {
   private static final String SECTION = "hidden-queues";
 
   /**
+   * One queue that is being imported.
+   *
    * @param openedPosition no record below it belongs to the queue
    * @param lowestRecordPosition a lower bound of the positions of its entries, or Long.MAX_VALUE
    */

@@ -51,7 +51,7 @@ public final class QueueMoves {
     this.indexStore = indexStore;
     hiddenQueues = new HiddenQueues(checkpoint);
     givenUpQueues = new GivenUpQueues(checkpoint, indexStore);
-    context.memory().addBytes(MemoryUse.QUEUES, getHiddenCount() * MemoryUse.QUEUE_BYTES);
+    context.memory().addBytes(MemoryUse.QUEUES, (long) getHiddenCount() * MemoryUse.QUEUE_BYTES);
   }
 
   /**

@@ -9,6 +9,7 @@ import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
@@ -163,6 +164,8 @@ class RowReuseTest {
   /** A restored group skips the versions between a queue's seal and the reuse of its id. */
   @Test
   void oneUpdateMayReplaceAQueueByOneOfItsTopicWithTheSameId() {
+    // From format version 4 no queue is sealed, and the same update is a split.
+    fixture.log.setFormatVersion(FormatVersion.V3);
     TopicMetadata stock =
         fixture.createTopic(
             "stock",

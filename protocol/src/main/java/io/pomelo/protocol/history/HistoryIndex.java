@@ -22,6 +22,15 @@ public record HistoryIndex(long firstOffset, boolean isLost, List<Entry> entries
       implements Encodable {
     public static final Entry ABSENT = new Entry(0, 0, 0, 0, false);
 
+    public Entry {
+      if (size == 0) {
+        checksum = 0;
+        tagHash = 0;
+        keyHash = 0;
+        mayBeLate = false;
+      }
+    }
+
     static Entry decode(ByteBuf source) {
       int size = Wire.readVarInt(source);
       return size == 0

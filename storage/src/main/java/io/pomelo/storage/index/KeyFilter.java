@@ -22,7 +22,7 @@ public record KeyFilter(HashRange range, HashRange firstRange, long openedOffset
 
   boolean matchesEntry(long offset, long keyHash) {
     long routingHash = KeyHash.getRoutingHash(keyHash);
-    return keyHash != KeyHash.NO_KEY && firstRange.contains(routingHash)
+    return (keyHash != KeyHash.NO_KEY && firstRange.contains(routingHash))
         ? range.contains(routingHash)
         : offset >= openedOffset;
   }
