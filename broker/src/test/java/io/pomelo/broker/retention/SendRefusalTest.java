@@ -205,8 +205,9 @@ class SendRefusalTest {
         IntStream.range(0, 8)
             .mapToObj(index -> brokers.createTopic("reminders-" + index, TopicConfig.DEFAULT))
             .toList();
+    // A subscription acknowledges its member's first queue, so each needs its own consumer group.
     List<TestSubscription> subscriptions =
-        topics.stream().map(topic -> new TestSubscription(brokers, topic, "mailer")).toList();
+        topics.stream().map(topic -> new TestSubscription(brokers, topic, topic.name())).toList();
     TestMessage[] batch = new TestMessage[512];
     for (int count = 0; count < BUDGET_BYTES / 32; count += batch.length) {
       long deliverAtMs = brokers.getWallTimeMs() + 1;
