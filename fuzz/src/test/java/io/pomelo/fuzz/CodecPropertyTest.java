@@ -43,6 +43,7 @@ class CodecPropertyTest {
           "GetOffsetsResponse",
           "GrantCheckCreditsRequest",
           "GroupReport",
+          "GrowthStatus",
           "HeartbeatRequest",
           "HistoryUpdate",
           "LocateMessageRequest",

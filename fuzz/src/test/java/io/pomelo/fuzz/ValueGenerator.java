@@ -71,6 +71,10 @@ final class ValueGenerator {
       case "ByteBuf" -> Unpooled.EMPTY_BUFFER;
       case "BitSet" -> BitSet.valueOf(new long[] {random.nextLong(), generateInt()});
       case "QueueProgress" -> generateProgress();
+      // An update's trailing sections, not the range's own encoding, hold its shard.
+      case "QueueRange" ->
+          new QueueRange(generateInt(), generateInt(), random.nextInt(1, 1000), HashRange.ALL)
+              .openAt(generateInt(), generateInt(), generateInt());
       case "TopicMetadata" -> generateTopic();
       case "BootstrapPlan" -> generatePlan();
       case "Move" -> generateRecord(chooseElement(List.of(valueClass.getPermittedSubclasses())));
@@ -112,7 +116,7 @@ final class ValueGenerator {
   }
 
   private Object generateComponent(RecordComponent component) {
-    if (component.getName().endsWith("FormatVersion")) {
+    if (component.getName().matches(".*[fF]ormatVersion")) {
       return random.nextInt(1, 256);
     }
     boolean isNull =

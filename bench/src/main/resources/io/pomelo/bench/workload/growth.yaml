@@ -1,5 +1,5 @@
 # For `bench chaos`: the order pipeline while queues are doubled and groups are added and removed.
-# A group stays until its timers have fired, so the cancellation delay is short.
+# The cancellation delay is short, so that timers fire during the moves.
 rate: 5000
 
 topics:

@@ -49,6 +49,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.growth.CompleteHandoversRequest;
 import io.pomelo.protocol.growth.DescribeHandoverRequest;
+import io.pomelo.protocol.growth.DescribeLoadRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.protocol.inspection.Cursor;
@@ -461,6 +462,7 @@ class AuthorizationTest {
     bodies.put(FrameType.OPEN_SESSION, new OpenSessionRequest(sessionId, 1, ""));
     bodies.put(FrameType.CLOSE_SESSION, new CloseSessionRequest(sessionId));
     bodies.put(FrameType.PRODUCE, createBatch(sessionId));
+    bodies.put(FrameType.DESCRIBE_LOAD, new DescribeLoadRequest(DescribeLoadRequest.ALL_TOPICS, 1));
     bodies.put(FrameType.GET_KEY_USAGE, target -> target.writeInt(MessageFilter.ANY));
     bodies.put(
         FrameType.PRODUCE_ATTEMPTS,

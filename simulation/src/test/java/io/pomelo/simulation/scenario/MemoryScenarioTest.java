@@ -48,7 +48,7 @@ class MemoryScenarioTest {
         .anySatisfy(wait -> assertThat(wait.toString()).contains("the subscriptions would need"));
     scenario.awaitResult(admin.deleteTopicAsync("events"));
     scenario.runUntil(
-        "the queues move", () -> !scenario.listLogLines("Moving queues of group 1").isEmpty());
+        "the queues move", () -> !scenario.listLogLines("from group 1 to group").isEmpty());
     // The nodes of a removed group lose their leader, so they must not be part of the check.
     scenario.runUntil(
         "the group is removed", () -> !scenario.cluster.listRemovedGroupIds().isEmpty());
