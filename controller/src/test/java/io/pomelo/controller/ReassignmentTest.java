@@ -241,6 +241,19 @@ class ReassignmentTest {
   }
 
   @Test
+  void oneQueueTopicKeepsItsQueueWhenTheClusterShrinksToOneGroup() {
+    fixture = ControllerFixture.createWithShards(2);
+    List.of("first", "second").forEach(name -> fixture.createTopic(name, 1));
+
+    fixture.setGroupStatus(1, GroupStatus.DRAINING);
+    fixture.finishMoves();
+
+    assertThat(fixture.getMetadata().listTopics())
+        .extracting(TopicMetadata::getQueueCount)
+        .containsExactly(1, 1);
+  }
+
+  @Test
   void smallTopicBecomesColocatedWhenItGetsAQueueForEachGroup() {
     fixture = ControllerFixture.createWithShards(3);
     fixture.createTopic("orders", 3);

@@ -50,6 +50,7 @@ public final class NodeReplicas {
   private final NodeRequestSender requestSender;
   private final List<Replica<?>> replicas = new ArrayList<>();
   private final MetadataSynchronizer synchronizer;
+  private final int brokerGroupId;
   private List<MoveReport.Stage> reportedStages = List.of();
   private final GroupRemovalGuard guard;
   private final ExclusionProbe exclusionProbe;
@@ -81,6 +82,7 @@ public final class NodeReplicas {
         .ifPresent(controller -> addReplica(SignedCommit.CONTROLLER, controller));
 
     Supplier<Topology> topology = () -> plan.get().topology();
+    brokerGroupId = groupId;
     balancer = new LeaderBalancer(broker, groupId, topology, clock);
     exclusionProbe =
         new ExclusionProbe(groupId, plan, () -> getBroker().getMetadata(), requestSender, clock);
@@ -201,6 +203,12 @@ public final class NodeReplicas {
   void checkClusterMembership(FrameType type) {
     if (exclusionProbe.isExcluded()) {
       throw getBroker().getQueues().getExclusion().createRefusal();
+    }
+    if (type == FrameType.PRODUCE
+        && getBroker().getMetadata().getTopology().findGroup(brokerGroupId) == null) {
+      // A removed group's leader can commit nothing, so the batch's outcome would stay unknown.
+      throw new PomeloException(
+          ErrorCode.REPLICA_UNAVAILABLE, "group " + brokerGroupId + " is not part of the cluster");
     }
     if (exclusionProbe.isPending()
         && broker.isLeader()

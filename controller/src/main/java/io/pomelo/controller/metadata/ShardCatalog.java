@@ -89,11 +89,8 @@ public final class ShardCatalog {
     return needsAlignment;
   }
 
-  /** Plans a rebalance, in which the topics with a queue for each group count as co-located. */
   public RebalancePlanner planRebalance(ClusterMetadata metadata, Map<Integer, GroupLoad> loads) {
-    ShardPlacer copy = new ShardPlacer(queuePlacer.createCopy());
-    copy.colocateTopics(metadata);
-    return RebalancePlanner.createPlan(metadata, copy::isColocated, loads);
+    return RebalancePlanner.createPlan(metadata, placer::isColocated, loads);
   }
 
   ClusterMetadata createTopic(ClusterMetadata metadata, int topicId, CreateTopicRequest request) {
@@ -199,7 +196,7 @@ public final class ShardCatalog {
       case ENABLE_SHARDS -> isCurrent ? enableShards(metadata) : metadata;
       case APPLY_PLAN ->
           isCurrent && step.id() == requestCount ? applyPlan(metadata, step.plan()) : metadata;
-      case ALIGN_TOPICS -> isCurrent ? finishAlignment(placer.alignTopics(metadata)) : metadata;
+      case ALIGN_TOPICS -> isCurrent ? alignTopics(metadata) : metadata;
       case BEGIN_MOVE ->
           isCurrent ? placer.beginMove(metadata, shards.getShard((int) step.id())) : metadata;
       case CANCEL_MOVE ->
@@ -223,15 +220,22 @@ public final class ShardCatalog {
   }
 
   private ClusterMetadata applyPlan(ClusterMetadata metadata, List<ShardAssignment> plan) {
-    ShardPlacer trial = new ShardPlacer(queuePlacer.createCopy());
-    trial.colocateTopics(metadata);
-    var _ = trial.applyPlan(metadata, plan);
-    placer.colocateTopics(metadata);
+    ClusterMetadata next = placer.applyPlan(metadata, plan);
     isPlanRequested = false;
-    return finishAlignment(placer.applyPlan(metadata, plan));
+    needsAlignment = true;
+    return next;
   }
 
-  private ClusterMetadata finishAlignment(ClusterMetadata next) {
+  /**
+   * Topics become co-located only after the moves, whose shards' boundaries would otherwise split
+   * their queues. A copy goes first, so that a refusal changes nothing.
+   */
+  private ClusterMetadata alignTopics(ClusterMetadata metadata) {
+    ShardPlacer trial = new ShardPlacer(queuePlacer.createCopy());
+    trial.colocateTopics(metadata);
+    var _ = trial.alignTopics(metadata);
+    placer.colocateTopics(metadata);
+    ClusterMetadata next = placer.alignTopics(metadata);
     needsAlignment = placer.hasDetachedQueues(next);
     return next;
   }

@@ -305,7 +305,11 @@ class AuthorizationTest {
               FrameType.CLOSE_STREAM);
       Set<FrameType> itemizedTypes =
           EnumSet.of(
-              FrameType.DECIDE_TRANSACTIONS, FrameType.CANCEL_TIMERS, FrameType.LOCATE_MESSAGE);
+              FrameType.DECIDE_TRANSACTIONS,
+              FrameType.CANCEL_TIMERS,
+              FrameType.CANCEL_MOVED_TIMERS,
+              FrameType.DECIDE_MOVED_TRANSACTIONS,
+              FrameType.LOCATE_MESSAGE);
 
       for (FrameType type : EnumSet.complementOf(EnumSet.copyOf(unrestrictedTypes))) {
         Encodable body = bodies.getOrDefault(type, Encodable.EMPTY);

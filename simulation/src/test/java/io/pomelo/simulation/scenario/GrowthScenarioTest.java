@@ -186,6 +186,19 @@ class GrowthScenarioTest {
   }
 
   @Test
+  void idleProducerFindsItsQueueJustAfterItsGroupWasRemoved() {
+    topic.sendBodies(List.of("first"));
+    moveTopic(GroupStatus.DRAINING);
+    scenario.runUntil(
+        "the group is removed", () -> !scenario.cluster.listRemovedGroupIds().isEmpty());
+    scenario.runForMs(300);
+
+    topic.sendBodies(List.of("second"));
+
+    assertThat(topic.startConsumer().awaitBodies(2)).containsExactly("first", "second");
+  }
+
+  @Test
   void laterSubscriptionResetAndReaderKeepTheOrderAcrossAMoveAndASplit() {
     topic.sendBodies(listBodies(0, 300));
     moveTopic(GroupStatus.DRAINING_BY_RETENTION);
