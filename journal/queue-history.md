@@ -52,3 +52,12 @@ All tests are in `QueueHistoryTest`, unless they are named otherwise.
 ## Not measured
 
 The rate limit of 32 MiB/s is a guess: 10 GiB take 5 minutes, and 1.1 TB take 9 hours. The copy reads one queue at a time, so the source's reads are scattered.
+
+## What remains
+
+1. The Remoting connector's lookup by id sends `LOCATE_MESSAGE` without a group, so it does not follow a move. `client.inspection.MessageLookup` shows the steps.
+2. A dead-letter queue is resolved offset by offset. After a split of one, nobody resolves a sibling's offsets, so its watermark and its expiry may stop there. This is from reading, and has no test.
+3. A source that is restored to before a split, and finds a child already in another group, does not serve that child's history. The owner logs the loss.
+4. A target that is always over 100 ms behind never copies, so the removal of its source waits for the history to expire.
+5. Measure the copy under load, with 10 GiB of history, and choose its rate from that.
+6. `BrokerCluster` and `MoveCluster` are two fixtures of several groups, and can become one.
