@@ -44,6 +44,7 @@ An unsplit queue pays one bit test for each record, in a set of one bit a queue.
 
 - The simulator found that replicas disagreed on `index-layouts`. A restart raised the expired position of a layout without parts, which the split had not.
 - `storage verify` reported wrong end offsets. Its replay discarded entries through the call that also drops parts, and so changed replicated state.
+- The verifier's replay lacked the compacted files, from which an old timer takes its routing hash (growth seed 5114). It now copies them while such timers are pending.
 
 ## Limits
 

@@ -3,6 +3,7 @@ package io.pomelo.server.verify;
 import io.pomelo.broker.Broker;
 import io.pomelo.broker.queue.QueueListener;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.raft.OfflineReplica;
@@ -24,6 +25,7 @@ import io.pomelo.storage.repair.Findings;
 import io.pomelo.storage.repair.Findings.Invariant;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /**
@@ -32,6 +34,8 @@ import java.util.stream.IntStream;
 final class BrokerCheck {
   /** Checkpoints of the replaying broker bound its temporary files. */
   private static final long CHECKPOINT_INTERVAL_MESSAGES = 1 << 20;
+
+  private static final String COMPACTED_DIRECTORY = "compacted/";
 
   private final OfflineReplica replica;
   private final Broker stored;
@@ -164,6 +168,13 @@ final class BrokerCheck {
     Broker replayed = replica.createMachine(factory, replayStart.content(), scratch.directory());
     try (CheckpointStore checkpoints =
         CheckpointStore.open(scratch.directory(), scratch.fileSystem(), executors)) {
+      if (mayReadRecords(replayed)) {
+        for (CheckpointFile file : replayStart.files()) {
+          if (file.relativePath().startsWith(COMPACTED_DIRECTORY)) {
+            scratch.copyFile(source, replica.getStateDirectory(), file);
+          }
+        }
+      }
       replayed
           .getQueues()
           .addListener(
@@ -184,6 +195,24 @@ final class BrokerCheck {
       replayed.close();
     }
     return endPosition - replayStartPosition;
+  }
+
+  /** A timer from before format version 4 fires into a split queue by the key in its record. */
+  private boolean mayReadRecords(Broker replayed) throws IOException {
+    if (!storedQueues.getMetadata().getShards().isEnabled()) {
+      return false;
+    }
+    AtomicBoolean hasOldTimers =
+        new AtomicBoolean(replayStart.content().getFormatVersion() < FormatVersion.V4);
+    replayed
+        .getTimers()
+        .visitTimers(
+            (_, _, _, checksum, _, keyHash) -> {
+              if (!EntryBatch.hasRoutingHash(checksum, keyHash)) {
+                hasOldTimers.set(true);
+              }
+            });
+    return hasOldTimers.get();
   }
 
   private void collectReplayedEntry(int queueId, QueueIndexStore index) {
