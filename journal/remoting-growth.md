@@ -51,11 +51,25 @@ A recreated topic can put a name into any group, which does not know the old que
 
 ## What remains, in order
 
-1. A group that is added after a topic's deletion has not raised that name's base. Derive bases without a table; see [remoting-positions.md](remoting-positions.md).
-2. A broadcast lite-pull consumer stores no offset for a child until it polls a message. If it crashes before that, but after it has committed in the parent, it skips the child's messages in between.
+1. [remoting-broadcast-lite-pull-skips-child](bugs/remoting-broadcast-lite-pull-skips-child.md).
+2. A group that is added after a topic's deletion has not raised that name's base. Derive bases without a table; see [remoting-positions.md](remoting-positions.md).
 3. The redirect to another group's followers, and the refusal of a request without a broker name, have no test. Consumers are not in the simulator.
 4. A pull below a split offset reads only as many offsets as it wants messages, so a narrow child's backlog takes more pulls.
 5. All sends to a broker pass its master, wherever its queues are. A master for each client host among the owners would spread them.
 6. Sealed queues still appear in `LocalTopic`, `WithheldQueues`, `PullService.computeWait` and `SharedFilters`, for as long as a cluster has unconverted ones. `MARK_NEW_CONSUMER` and `CHECK_NEW_CONSUMER` serve only nodes of 0.3.
    A conversion must give merged queues new ordinals, which `LocalTopic.mayBeReplacement` then starts at offset 0.
 7. `LocalQueue` and `LocalTopic` are no longer local, and should be renamed.
+
+## Replaced tests
+
+| In `OffsetSequenceTest` | Now |
+|---|---|
+| Two of an open transaction in a successor | `openTransactionStopsAChildOnlyAtItsKey` |
+| `selectorKeepsItsQueueWhileProducersHaveDifferentRoutes` | `ShardMoveTest` for moves. No design keeps selectors across a changed count |
+| `memberLearnsOfAResetOnlyOnce…`, both `replayOfAPredecessorWaits…`, `…RegainsAResetSuccessor` | `memberOfAChildReplaysItsInheritedMessagesAfterAReset`, since a key's replay has one queue and one lock |
+| `litePullOfAReplacedQueueEndsEarly`, `pullsBehindASkippedMessageEndEarlyAfterASplit` | `waitingPullEndsAtASplit`, `pullBehindASiblingsMessageEndsEarly`. The broadcast case is gone, and so is the test of a sealed queue's short wait |
+| `resetOfAPredecessorWaitsForANativeCall…` | `replayAfterASplitFollowsTheNativeCallOfItsKey`, which asserts that the replay waits, and no longer that the request does |
+| The others about successors | The same assertions on a child |
+
+`BroadcastSequenceTest`, `StoppedBroadcastTest`, `SubscriptionChangeTest` and `SharedTopicTest` changed only in their queue counts and numbers, and in waits for sealed queues.
+Tests of offset bases no longer expect 10,000,000.

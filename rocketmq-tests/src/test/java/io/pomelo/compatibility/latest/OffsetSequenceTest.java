@@ -552,6 +552,33 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
+  @ExpectedFailure(
+      bug = "remoting-broadcast-lite-pull-skips-child",
+      message = "messages after the restart")
+  void broadcastLitePullThatRestartsBeforeItPollsAChildSkipsNothing() throws Exception {
+    sendMessage("created", childKeyProperty);
+    sendMessage("own", "");
+    splitQueue();
+    sendHeartbeat(LITE_PULL, BROADCASTING);
+    queueNumber = 0;
+    assertThat(pullLiteBodies(0)).isEmpty();
+    queueNumber = 1;
+    queryEndOffset();
+    assertThat(pullLiteBodies(2)).containsExactly("created");
+    queueNumber = 0;
+    assertThat(pullLiteBodies(0)).containsExactly("own");
+
+    // The application has polled and committed only the parent's message.
+    reconnectConsumer();
+    sendHeartbeat(LITE_PULL, BROADCASTING);
+    assertThat(pullLiteBodies(2)).isEmpty();
+    queueNumber = 1;
+    queryEndOffset();
+
+    assertThat(pullLiteBodies(2)).as("messages after the restart").containsExactly("created");
+  }
+
+  @Test
   void routeWithNewQueuesMakesItsConsumerRebalance() throws Exception {
     sendHeartbeat(PUSH, BROADCASTING);
     // The creation of the retry topic and the first route request a rebalance too.
@@ -850,6 +877,7 @@ class OffsetSequenceTest extends Scenario {
               0,
               "maxMsgNums",
               32);
+      assertSuccess(home.invokeRequest(RequestCode.QUERY_CONSUMER_OFFSET, pull, ""));
       var delivered =
           MessageDecoder.decodes(
                   ByteBuffer.wrap(

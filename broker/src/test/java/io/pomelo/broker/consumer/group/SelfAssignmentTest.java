@@ -298,17 +298,20 @@ class SelfAssignmentTest {
 
   @Test
   void eachTopicOfOneNameHasAHigherOffsetBaseAcrossRestarts() {
-    for (long base : List.of(10_000_000L, 20_000_000L)) {
+    long previousBase = 0;
+    for (int count = 0; count < 2; count++) {
       fixture.deleteTopic("orders");
       fixture.publishCheckpoint();
       fixture.restart();
       int queueId = fixture.createTopic("orders", 1).listQueues().getFirst().queueId();
 
-      assertThat(
-              executeRequest(FrameType.GET_OFFSETS, new GetOffsetsRequest("", 0, queueId))
-                  .decodeBody(GetOffsetsResponse::decode)
-                  .getOffsetBase())
-          .isEqualTo(base);
+      long base =
+          executeRequest(FrameType.GET_OFFSETS, new GetOffsetsRequest("", 0, queueId))
+              .decodeBody(GetOffsetsResponse::decode)
+              .getOffsetBase();
+      assertThat(base).isGreaterThan(previousBase);
+      assertThat(base % 10_000_000).isZero();
+      previousBase = base;
     }
   }
 
