@@ -97,7 +97,18 @@ class KeyLeaseTest {
   }
 
   @Test
-  void oldClientGetsNoQueueWithALeasedKey() {
+  void leaseEndsWithItsTopic() {
+    TestMember first = join(2);
+    join(1);
+    first.updateKeyLeases(createReport(first.getAssignmentId(0), RUNNING_KEY, 0));
+    assertThat(first.sendHeartbeat().leases().heldLeases()).hasSize(1);
+
+    fixture.deleteTopic("orders");
+
+    assertThat(first.sendHeartbeat().leases().heldLeases()).isEmpty();
+  }
+
+  @Test void oldClientGetsNoQueueWithALeasedKey() {
     TestMember first = join(2);
     AssignmentId assignment = first.getAssignmentId(0);
     TestMember old = TestMember.joinGroup(fixture, GROUP, 1, orders);
