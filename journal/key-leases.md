@@ -72,3 +72,13 @@ The command sends such a copy only while all members are native clients of this 
 `broker.migration` withholds a whole successor until the subscription has finished its predecessors, and stores that with the commands of 0.3.
 A failing key or an open transaction therefore delays the successor's other keys until the conversion. Resets, redeliveries of originals and
 readers refuse such a topic. A new client or connector never trusts a leader of 0.3 to withhold a queue, and waits for its upgrade instead.
+
+## Tests that were deleted or changed
+
+| Test | Reason |
+|---|---|
+| `GrowthScenarioTest#handoverQueryDoesNotNeedTheGroupOfACompletedHandover`; two of `ResetFaultScenarioTest` on the removal of an empty sealed queue; five of `SplitResetScenarioTest` on format version 2 and a successor's outage | Deleted with the mechanism |
+| `SplitResetScenarioTest#resetChangesNothingIfACallDoesNotReturn`, `#redeliveryChangesNothingIfACallDoesNotReturn` | Now the long calls of `#replayWaitsForTheRunningCall` and `#redeliveredOriginalWaitsForTheRunningCall` |
+| Two redelivery tests of `SplitResetScenarioTest` | They expect the repeated message that an unsplit queue also delivers |
+| `HungHandlerTest#revokedQueueKeepsOnlyTheKeyOfTheCallUntilItReturns`, `HandlerPoolTest#closingConsumerKeepsOnlyTheKeyOfAHungCall` | They replace tests in which the old owner served the other keys |
+| `DropPolicyScenarioTest#replayOfARetainedQueueHasNoGap` | Its unacknowledged key is in the same child, since children expire separately |

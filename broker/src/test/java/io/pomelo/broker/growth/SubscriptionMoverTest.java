@@ -1,37 +1,36 @@
 package io.pomelo.broker.growth;
 
-import io.pomelo.broker.BrokerCluster;
-import io.pomelo.protocol.consumer.HeldLease;
-import io.pomelo.broker.TestProducer;
-import io.pomelo.protocol.consumer.LeasedKeys;
-import io.pomelo.protocol.metadata.QueueMetadata;
-import io.pomelo.broker.consumer.state.Member;
-import io.pomelo.protocol.consumer.GetOffsetsRequest;
-import io.pomelo.broker.BrokerFixture;
-import io.pomelo.broker.TestMessage;
-import org.junit.jupiter.api.AutoClose;
-import io.pomelo.protocol.consumer.GetOffsetsResponse;
-import java.util.List;
-import io.pomelo.protocol.consumer.LockQueuesRequest;
-import io.pomelo.protocol.consumer.LockQueuesResponse;
-import io.pomelo.protocol.inspection.ChangeProgressRequest;
-import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.protocol.consumer.AssignmentId;
-import io.pomelo.protocol.metadata.TopicConfig;
-import org.junit.jupiter.api.BeforeEach;
-import io.pomelo.broker.consumer.TestMember;
-import java.util.stream.IntStream;
-import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.consumer.HeartbeatRequest;
-import org.junit.jupiter.api.Test;
-import io.pomelo.protocol.consumer.QueueProgress;
-import io.pomelo.protocol.inspection.SubscriptionId;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.broker.BrokerCluster;
+import io.pomelo.broker.BrokerFixture;
+import io.pomelo.broker.TestMessage;
+import io.pomelo.broker.TestProducer;
+import io.pomelo.broker.consumer.TestMember;
+import io.pomelo.broker.consumer.state.Member;
+import io.pomelo.protocol.consumer.AssignmentId;
+import io.pomelo.protocol.consumer.GetOffsetsRequest;
+import io.pomelo.protocol.consumer.GetOffsetsResponse;
+import io.pomelo.protocol.consumer.HeartbeatRequest;
+import io.pomelo.protocol.consumer.HeldLease;
+import io.pomelo.protocol.consumer.LeasedKeys;
+import io.pomelo.protocol.consumer.LockQueuesRequest;
+import io.pomelo.protocol.consumer.LockQueuesResponse;
+import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.UpdateKeyLeasesRequest.Report;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
+import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicConfig;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** The only queue of a topic, with ten messages, moves from group 0 to group 1. */
 class SubscriptionMoverTest {
@@ -47,7 +46,8 @@ class SubscriptionMoverTest {
   @BeforeEach
   void fillQueue() {
     TestProducer producer = source.newProducer("");
-    IntStream.range(0, 10).forEach(index -> producer.send(TestMessage.of(orders, "key-" + index, "body")));
+    IntStream.range(0, 10)
+        .forEach(index -> producer.send(TestMessage.of(orders, "key-" + index, "body")));
   }
 
   @Test
@@ -59,8 +59,11 @@ class SubscriptionMoverTest {
     int queueId = cluster.moveQueue("orders", queue, 1).queueId();
     TestMember moved = TestMember.joinGroup(target, GROUP, 1, orders);
     assertThat(moved.getQueueIds()).isEmpty();
-    assertThat(moved.sendHeartbeat().leases().heldLeases()).map(HeldLease::assignment).containsExactly(assignment);
-    moved.updateKeyLeases(new Report(orders.topicId(), assignment, LeasedKeys.NONE, new QueueProgress(5, List.of())));
+    assertThat(moved.sendHeartbeat().leases().heldLeases())
+        .map(HeldLease::assignment)
+        .containsExactly(assignment);
+    moved.updateKeyLeases(
+        new Report(orders.topicId(), assignment, LeasedKeys.NONE, new QueueProgress(5, List.of())));
     moved.sendHeartbeat();
 
     assertThat(moved.getAssignment(queueId).progress().watermark()).isEqualTo(5);
@@ -68,7 +71,9 @@ class SubscriptionMoverTest {
 
   @Test
   void leaseOfAnAbsentOwnerOutlastsItsLeaseInTheSourceAndARestart() {
-    TestMember.joinGroup(source, GROUP, 1, orders).updateKeyLeases().commitProgress(queue.queueId(), 3);
+    TestMember.joinGroup(source, GROUP, 1, orders)
+        .updateKeyLeases()
+        .commitProgress(queue.queueId(), 3);
 
     int queueId = cluster.moveQueue("orders", queue, 1).queueId();
     target.publishCheckpoint();
@@ -113,12 +118,18 @@ class SubscriptionMoverTest {
     cluster.executeRequest(
         0,
         FrameType.CHANGE_PROGRESS,
-        new ChangeProgressRequest(new SubscriptionId(GROUP, orders.topicId()), false, Action.RESET, List.of(new QueueOffset(queue.queueId(), 2))));
+        new ChangeProgressRequest(
+            new SubscriptionId(GROUP, orders.topicId()),
+            false,
+            Action.RESET,
+            List.of(new QueueOffset(queue.queueId(), 2))));
 
     int queueId = cluster.moveQueue("orders", queue, 1).queueId();
 
     GetOffsetsResponse offsets =
-        cluster.executeRequest(1, FrameType.GET_OFFSETS, new GetOffsetsRequest(GROUP, 0, queueId)).decodeBody(GetOffsetsResponse::decode);
+        cluster
+            .executeRequest(1, FrameType.GET_OFFSETS, new GetOffsetsRequest(GROUP, 0, queueId))
+            .decodeBody(GetOffsetsResponse::decode);
     assertThat(offsets.offsets().watermark()).isEqualTo(2);
     assertThat(offsets.isReset()).isTrue();
     assertThat(tryLock(1, queueId, HOLDER + 1)).isFalse();
@@ -128,7 +139,12 @@ class SubscriptionMoverTest {
 
   private boolean tryLock(int groupId, int queueId, long holderId) {
     return cluster
-        .executeRequest(groupId, FrameType.LOCK_QUEUES, new LockQueuesRequest(GROUP, 0, holderId, 0, false, List.of(queueId)))
-        .decodeBody(LockQueuesResponse::decode).queueIds().contains(queueId);
+        .executeRequest(
+            groupId,
+            FrameType.LOCK_QUEUES,
+            new LockQueuesRequest(GROUP, 0, holderId, 0, false, List.of(queueId)))
+        .decodeBody(LockQueuesResponse::decode)
+        .queueIds()
+        .contains(queueId);
   }
 }

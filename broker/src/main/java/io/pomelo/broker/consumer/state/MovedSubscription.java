@@ -22,6 +22,13 @@ record MovedSubscription(
     List<MovedQueue> queues,
     List<KeyLease> leases)
     implements Encodable {
+  /** A queue lock without its renewal position, which has no meaning in the target's log. */
+  record MovedLock(long holderId, int sequence) {
+    static @Nullable MovedLock from(@Nullable QueueLock lock) {
+      return lock == null ? null : new MovedLock(lock.holderId(), lock.sequence());
+    }
+  }
+
   /** The state of one queue, under its id in the target. */
   record MovedQueue(
       int queueId,
@@ -29,7 +36,7 @@ record MovedSubscription(
       boolean isUnstarted,
       boolean isReset,
       @Nullable ResetConfirmations confirmations,
-      @Nullable QueueLock lock)
+      @Nullable MovedLock lock)
       implements Encodable {
     static MovedQueue decode(ByteBuf source) {
       return new MovedQueue(
@@ -38,7 +45,7 @@ record MovedSubscription(
           source.readBoolean(),
           source.readBoolean(),
           source.readBoolean() ? ResetConfirmations.decode(source) : null,
-          source.readBoolean() ? new QueueLock(source.readLong(), source.readInt(), 0) : null);
+          source.readBoolean() ? new MovedLock(source.readLong(), source.readInt()) : null);
     }
 
     @Override

@@ -107,7 +107,8 @@ public final class SubscriptionExporter {
               assignment.isUnstarted(queueId),
               assignment.isReset(queueId),
               assignment.getConfirmationsByQueueId().get(queueId),
-              assignment.findLock(queueId, directory.getExpiredLockPosition())));
+              MovedSubscription.MovedLock.from(
+                  assignment.findLock(queueId, directory.getExpiredLockPosition()))));
     }
     return new MovedSubscription(
         state.getRegistry().getEntry(subscription.getId()).history(),

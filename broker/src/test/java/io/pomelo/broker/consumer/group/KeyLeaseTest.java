@@ -108,7 +108,8 @@ class KeyLeaseTest {
     assertThat(first.sendHeartbeat().leases().heldLeases()).isEmpty();
   }
 
-  @Test void oldClientGetsNoQueueWithALeasedKey() {
+  @Test
+  void oldClientGetsNoQueueWithALeasedKey() {
     TestMember first = join(2);
     AssignmentId assignment = first.getAssignmentId(0);
     TestMember old = TestMember.joinGroup(fixture, GROUP, 1, orders);
