@@ -801,9 +801,7 @@ class OffsetSequenceTest extends Scenario {
   void resetRewindsAChildInAnotherBrokerGroup() throws Exception {
     AdminClient admin = openNativeClient().newAdminClient();
     String movedTopic = createName("moved");
-    admin.createTopic(movedTopic, 1, TopicSettings.NONE);
-    int homeGroupId = admin.describeCluster().getTopic(movedTopic).listGroupIds().getFirst();
-    RawClient home = addResource(new RawClient(3 * homeGroupId));
+    RawClient home = createOneQueueTopic(admin, movedTopic);
     IntFunction<Map<String, ?>> queue =
         number ->
             Map.of(
@@ -837,9 +835,7 @@ class OffsetSequenceTest extends Scenario {
   void offsetIdsAndRecallHandlesSurviveAMove() throws Exception {
     AdminClient admin = openNativeClient().newAdminClient();
     String movedTopic = createName("moved");
-    admin.createTopic(movedTopic, 1, TopicSettings.NONE);
-    int homeGroupId = admin.describeCluster().getTopic(movedTopic).listGroupIds().getFirst();
-    RawClient home = addResource(new RawClient(3 * homeGroupId));
+    RawClient home = createOneQueueTopic(admin, movedTopic);
     List<Map<String, String>> results = new ArrayList<>();
     for (String delay : List.of("", "\2TIMER_DELAY_SEC\1" + 3600)) {
       for (int sixteenth : List.of(0, 15)) {
@@ -1518,6 +1514,13 @@ class OffsetSequenceTest extends Scenario {
         .raiseQueueCount(topic, 2 * TestCluster.GROUP_COUNT);
     queueNumber = 1;
     awaitAssertion(() -> assertSuccess(invokeOnQueue(tool, RequestCode.GET_MAX_OFFSET, Map.of())));
+  }
+
+  /** Returns a connection to the broker of the topic's queue. */
+  private RawClient createOneQueueTopic(AdminClient admin, String name) throws Exception {
+    admin.createTopic(name, 1, TopicSettings.NONE);
+    return addResource(
+        new RawClient(3 * admin.describeCluster().getTopic(name).listGroupIds().getFirst()));
   }
 
   private String sendHalfMessage(String keyProperty) throws Exception {
