@@ -10,15 +10,9 @@ import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.PomeloClient;
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.server.admin.NodeState;
 import io.pomelo.server.cluster.LocalCluster;
-import io.pomelo.server.config.NodeConfig;
-import io.pomelo.server.verify.StorageVerifier;
-import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,41 +24,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the data that {@code src/test/create-release-fixture} has stored with each release. */
 class ReleasedDataTest {
-  private static final Duration TIMEOUT = Duration.ofMinutes(1);
-
-  /** The stored topology has these addresses. */
-  private static final int BASE_PORT = 7480;
-
   @TempDir Path directory;
 
   @ParameterizedTest
   @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
   void dataOfAReleaseOpensWhole(String release) throws Exception {
-    try (LocalCluster cluster =
-        LocalCluster.builder(directory)
-            .basePort(BASE_PORT)
-            .memoryBudget(256L << 20)
-            .diskBudget(256L << 20)
-            .build()) {
-      extractArchive(Path.of("src/test/resources/releases", release + ".tar.gz"));
-      verifyDirectories(cluster);
-      cluster.startNodes();
-      await()
-          .atMost(TIMEOUT)
-          .untilAsserted(
-              () ->
-                  assertThat(cluster.getNodeStates())
-                      .extracting(NodeState::formatVersion)
-                      .containsOnly(FormatVersion.CURRENT));
-
-      // The migrated state must survive a restart too.
-      cluster.killNodes(List.of(0, 1, 2));
-      cluster.startNodes();
+    try (LocalCluster cluster = ReleaseArchive.extractCluster(release, 1, directory)) {
+      ReleaseArchive.upgradeCluster(cluster);
       try (PomeloClient client = PomeloClient.builder().servers(cluster.getServers()).build()) {
         assertContents(client);
       }
       cluster.killNodes(List.of(0, 1, 2));
-      verifyDirectories(cluster);
+      ReleaseArchive.verifyDirectories(cluster);
     }
   }
 
@@ -109,7 +80,7 @@ class ReleasedDataTest {
             .ordered()
             .start(message -> bodies.add(message.getBodyAsString()))) {
       await()
-          .atMost(TIMEOUT)
+          .atMost(ReleaseArchive.TIMEOUT)
           .untilAsserted(
               () -> assertThat(bodies).containsExactlyInAnyOrderElementsOf(expectedBodies));
     }
@@ -120,20 +91,5 @@ class ReleasedDataTest {
                 .map(body -> Integer.valueOf(body.substring("event-".length())))
                 .toList())
         .isSortedAccordingTo(Comparator.naturalOrder());
-  }
-
-  private void extractArchive(Path archive) throws IOException, InterruptedException {
-    Process tar =
-        new ProcessBuilder(
-                "tar", "--no-same-owner", "-xzf", archive.toString(), "-C", directory.toString())
-            .inheritIO()
-            .start();
-    assertThat(tar.waitFor()).isZero();
-  }
-
-  private static void verifyDirectories(LocalCluster cluster) throws IOException {
-    for (NodeConfig config : cluster.getConfigs()) {
-      assertThat(StorageVerifier.verifyDirectory(config.dataDirectory()).findings()).isEmpty();
-    }
   }
 }

@@ -1,0 +1,66 @@
+package io.pomelo.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.server.admin.NodeState;
+import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.verify.StorageVerifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** Runs this build on the data directories that a release has stored. */
+final class ReleaseArchive {
+  static final Path DIRECTORY = Path.of("src/test/resources/releases");
+  static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  /** The stored topology has these addresses. */
+  private static final int BASE_PORT = 7480;
+
+  private ReleaseArchive() {}
+
+  /** Returns a stopped cluster in {@code directory} with the data of the archive {@code name}. */
+  static LocalCluster extractCluster(String name, int groupCount, Path directory)
+      throws IOException, InterruptedException {
+    LocalCluster cluster =
+        LocalCluster.builder(directory)
+            .groupCount(groupCount)
+            .basePort(BASE_PORT)
+            .memoryBudget(256L << 20)
+            .diskBudget(256L << 20)
+            .build();
+    String archive = DIRECTORY.resolve(name + ".tar.gz").toString();
+    Process tar =
+        new ProcessBuilder("tar", "--no-same-owner", "-xzf", archive, "-C", directory.toString())
+            .inheritIO()
+            .start();
+    assertThat(tar.waitFor()).isZero();
+    return cluster;
+  }
+
+  /** Starts the nodes, and restarts them once they use the current format version. */
+  static void upgradeCluster(LocalCluster cluster) throws IOException, InterruptedException {
+    verifyDirectories(cluster);
+    cluster.startNodes();
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(cluster.getNodeStates())
+                    .extracting(NodeState::formatVersion)
+                    .containsOnly(FormatVersion.CURRENT));
+
+    // The migrated state must survive a restart too.
+    cluster.killNodes(cluster.listNodeIds());
+    cluster.startNodes();
+  }
+
+  static void verifyDirectories(LocalCluster cluster) throws IOException {
+    for (NodeConfig config : cluster.getConfigs()) {
+      assertThat(StorageVerifier.verifyDirectory(config.dataDirectory()).findings()).isEmpty();
+    }
+  }
+}
