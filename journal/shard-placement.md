@@ -67,3 +67,19 @@ Disk use is known only for a group, and is attributed to its keys by their byte 
 
 A producer stops taking batches for the source until those in flight are answered, which is one round trip for the keys that stay. Letting them
 continue would need a second, held-back queue for each group; it was not built.
+
+## What failed
+
+- Topics became co-located when the plan was applied. Shrinking to one group then split each one-queue topic at the boundary of the moving shard.
+  They now become co-located after the moves.
+- The leader of a removed group accepted a batch from a producer with old metadata, and could never commit it. It now refuses `PRODUCE`.
+
+## Remaining work, in order
+
+1. Two of the `--growth` seeds 0 to 59 fail: 17 (a recalled timer of a stock client arrives) and 44 (an entry waits in apply without pending I/O).
+2. `bench chaos growth` and `GrowthCommandTest` have not run with shards, nor has a client of release 0.3.0 against a move. The output of `--dry-run`,
+   `cluster progress` and `topic describe`, and the console's topic page, have no test.
+3. The checker orders timers across splits and moves, but does not detect overlapping calls of a key: simulated handlers take no time.
+4. Disk use is not measured by topic, so a rebalance does not move an idle, large topic. The sampler's cost is not timed.
+5. `CodecPropertyTest` still fails for `TopicConfig` and `TopicMetadata`, whose own encodings omit `minRetentionMs`.
+6. The names of `protocol.growth` and of the command line's `Growth*` classes are unchanged.
