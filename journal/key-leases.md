@@ -82,3 +82,11 @@ readers refuse such a topic. A new client or connector never trusts a leader of 
 | Two redelivery tests of `SplitResetScenarioTest` | They expect the repeated message that an unsplit queue also delivers |
 | `HungHandlerTest#revokedQueueKeepsOnlyTheKeyOfTheCallUntilItReturns`, `HandlerPoolTest#closingConsumerKeepsOnlyTheKeyOfAHungCall` | They replace tests in which the old owner served the other keys |
 | `DropPolicyScenarioTest#replayOfARetainedQueueHasNoGap` | Its unacknowledged key is in the same child, since children expire separately |
+
+## What remains, in order
+
+1. Run the real client of 0.3.0 against splits, moves and sealed queues. Only protocol-level members of that release are tested.
+2. Convert stored seals in `broker.migration`, and then delete `UnconvertedQueues` and `WithheldQueues`.
+3. Redeliver to RocketMQ, 0.3 and stopped consumers through the key's queue. They still get the copy from the retry topic, where it can overlap its key.
+   By reading, a Remoting consumer that replaces native members skips a pending addressed copy. Neither case has a test.
+4. Run all Remoting and gRPC process tests with the new property `POMELO_TOPIC`, and more growth seeds. Seeds 20,000 to 20,023 pass.

@@ -24,7 +24,7 @@ class ConsumerFailoverScenarioTest {
   @Test
   @ExpectedFailure(bug = "broker-election-restarts-silent-lease", message = "timer lateness")
   void timersAreOnTimeIfTheLeaderFailsBeforeItNoticesTheSilence() {
-    assertTimersOnTime(700, Machine::cutPower);
+    assertTimersOnTime(500, Machine::cutPower);
   }
 
   private void assertTimersOnTime(long leaderFaultDelayMs, Consumer<Machine> leaderFault) {
