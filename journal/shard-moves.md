@@ -108,3 +108,15 @@ disks, that takes four commits. It was not measured on real processes. Rejecting
 - The outcome of a decision or a firing stays in the group where it happened. After that group's removal, a repeated request gets `GROUP_NOT_FOUND`.
 - A cancellation of a moved timer reads its bucket in the owner, and is sent to all groups.
 - Until the activation, `timer count` and the pending-timer metric count a copied timer in both groups.
+
+## Remaining work, in order
+
+1. `--growth` seed 17 at 3f31f9ba fails with "stock call 264 was recalled, but arrived". The cause is unknown.
+2. A `findMessages` that overlaps a move fails with `QUEUE_SEALED`, which makes `CrossGroupRetryTest#retryAfterItsQueueHasMovedIsStoredOnce`
+   fail in some runs. Continuing at the same offset in the new owner was tried, and is not enough: a drain may split the queue first,
+   so `SourceReader` has to continue in every queue that covers the old hash range.
+3. Seed 353 of `MoveFaultTest` (`-Dmove.firstSeed=353 -Dmove.seeds=354`) is the only one of the first 400 that fails. A repeated cancellation gets
+   `TIMEOUT`, because the bucket lacks the timer and the log no longer has its record. docs/producers.md allows that result, but `MoveHistory` does not.
+4. Remoting checks an imported transaction under the target's record id, so `CheckRelay.recordAnswer` misses it, and its slot waits for 15 s.
+5. The freeze is unmeasured with 2.4 million timers. With 800,000, one shard moved without a failed send, but the run then failed in the
+   benchmark's wait for queue ownership, which seems to count the queues of the timers' topic. Its `remove-group` step never ran.
