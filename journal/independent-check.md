@@ -77,7 +77,7 @@ After each run, `mutations.py` changes the recorded history in 47 ways, at least
 **Not checked:** a disk that returns errors; torn 4 KiB blocks; two wrong clocks; backups and restores of a cluster; timer bursts, cold bodies and
 delays above 10 minutes; that a failing key or open transaction delays no other key; the time of the first transaction check; producer crashes;
 quotas, expiry by age and size, and transaction timeouts; `startAtLatest`, readers, and clean handovers without duplicates; the removal of a broker
-group; upgrades; permissions; input limits; `storage verify`; many topics; the lateness of the bulk load's own timers; the throughput and latency
+group; permissions; input limits; many topics; the lateness of the bulk load's own timers; the throughput and latency
 figures; the shaded client. Of RocketMQ: client 4.9.8, asynchronous, batch and one-way sends, selectors, delay levels, and pull and broadcast
 consumers. Of gRPC: simple consumers, and clients other than Java's 5.2.2. Old copies of a disk are covered only by `run.py`.
 
@@ -257,3 +257,38 @@ also the secured one of b645bcc9, for which the old rule reports 10 violations t
 
 A wrong guess: `TIMER_NOT_FOUND` for a valid handle looked like a lost timer. The cancellation had lost a race with the rollback of its
 transaction, which is documented. The rule `timer_lost` accepts only that case.
+
+## 0.4.0 storage and recovery
+
+A model that had written none of the broker ran these on d3f42ce6, on four cores of a busy machine.
+
+```sh
+experiments/independent-check/upgrade.py OLD_CHECKOUT 3 120 27000 local/upgrade-1   # seed, seconds, base port, new directory
+```
+
+`upgrade.py` runs the native workload and rules above with the clients of 0.3.0; one consumer group keeps its backlog until the end. It upgrades two nodes, rebuilds the old one from a
+new leader's snapshot, rolls a node back, and kills all nodes twice after the last upgrade. Before and after that, it zeroes or overwrites a block in each of one node's
+log, journal and compacted files, first stopped and then as the leader. `storage verify` then checks the other two. This load is too light to create queue files.
+
+| Seed | Damaged node | Acknowledged | Transactions | Maximum lateness | Violations |
+|---|---|---|---|---|---|
+| 1 | New, at version 4 only | 58,245 | 5,529 | 210 ms | None |
+| 3 | New, at versions 3 and 4 | 59,141 | 5,336 | 247 ms | None |
+| 5 | Old at version 3, and new at version 4 | 49,653 | 4,773 | 278 ms | None |
+
+Seeds 1 and 3 ran on drafts that also damaged metadata files. With such a draft, seed 5 destroyed both manifests, and the node stopped as documented.
+
+| Single run | Result |
+|---|---|
+| 210,011 messages across an upgrade; blocks of narrow and wide queue files swapped, zeroed, and copied from another file | All arrived in order with the damaged node leading; `storage verify` then had no finding |
+| A backup of 0.3.0 restored; `add-group`; a restore with `--abandon-groups`; a promotion with `--expect-groups` | Wrong or missing group lists were refused. `min-retention` survived both, and `orders` had 5,920 messages before and after |
+| 60 MB of timers, a topic at its `min-retention` quota and 300 MB of other traffic in 256 MiB, with a crash of all nodes | Only that topic was refused, it resumed as it aged, and all 600 timers fired |
+| Two rotations and retirements of a secret under a producer and a consumer | 2,500 of 2,500 acknowledged, and delivered once in order |
+| Timer handles with one altered digit; lags after expiry | Refused by the handle's checksum; 0 |
+| The command line of 0.3.0 at version 4 | `health` works during early expiry. `backup` fails and names the format version |
+| `demo`, a default local cluster, and `cluster init` with three nodes on each host | Healthy, with a warning about the witness; 26.66% each |
+| A log block overwritten with another record of equal size, in a running leader | No wrong body. `message get` [answered "not found"](bugs/inspection-damaged-header-hides-message.md), which is open |
+| Eight clients that change the same and different topics | [A successful change was reported as failed](bugs/client-topic-change-fails-after-later-change.md), which is fixed |
+
+`DiskSpaceTest` and `ConcurrentTopicChangeTest` keep two of these scenarios. **Not checked:** stock clients or several groups during an upgrade, a full file system, and a stale record of
+equal size under a reference from before the upgrade, which [has no checksum](record-references.md#decisions).

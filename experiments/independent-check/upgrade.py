@@ -22,11 +22,11 @@ NATIVE_SOURCES = ("History", "NativeClients", "RecordingConsumer", "RecordingPro
 
 
 def misplace_blocks(directory, generator):
-    """Zeroes or overwrites blocks of each log, index, schedule and compacted file, and returns the block count."""
+    """Zeroes or overwrites a block of each log, index, schedule and compacted file, and returns the block count."""
     block_count = 0
     for path in sorted(directory.glob("broker/**/*")):
         try:
-            if not path.is_file() or path.stat().st_size < 4 * BLOCK_SIZE or "checkpoint" in str(path) or "marker" in path.name:
+            if path.suffix not in (".log", ".journal", ".queue", ".records") or path.stat().st_size < 2 * BLOCK_SIZE:
                 continue
             with open(path, "r+b", buffering=0) as file:
                 offsets = range(0, os.fstat(file.fileno()).st_size - BLOCK_SIZE + 1, BLOCK_SIZE)
@@ -43,6 +43,8 @@ class Upgrade(Experiment):
     def __init__(self, options):
         super().__init__(options)
         self.old_project = options.old_project.resolve()
+        # Only one node is damaged, because a peer must have each range intact.
+        self.damaged_node = options.seed % 3
 
     def run_old_cli(self, *arguments, **options):
         return subprocess.run([self.old_project / "bin/pomelo", *map(str, arguments)],
@@ -55,10 +57,9 @@ class Upgrade(Experiment):
         print(time.strftime("%T"), description,
               [(node["version"], node["format_version"], node["role"]) for node in self.status.values()], flush=True)
 
-    def replace_node(self, node, is_old, is_wiped=False):
+    def replace_node(self, node, is_old, modify_disk=lambda node: None):
         self.signal_nodes([node], signal.SIGKILL)
-        if is_wiped:
-            self.wipe_disk(node)
+        modify_disk(node)
         if is_old:
             self.run_old_cli("cluster", "start", "--directory", self.directory / "cluster", "--node", node)
         else:
@@ -93,13 +94,14 @@ class Upgrade(Experiment):
         for node in (0, 1):
             self.replace_node(node, is_old=False)
             self.report_step(f"upgraded node {node}")
-        self.replace_node(2, is_old=True, is_wiped=True)
+        self.replace_node(2, is_old=True, modify_disk=self.wipe_disk)
         self.report_step("rebuilt the old node from a new leader")
         self.transfer_leadership(2)
-        self.replace_node(1, is_old=True, is_wiped=True)
+        self.replace_node(1, is_old=True, modify_disk=self.wipe_disk)
         self.report_step("rolled node 1 back")
         self.replace_node(1, is_old=False)
         self.report_step("upgraded node 1 again")
+        self.damage_node()
         self.replace_node(2, is_old=False)
         for _ in range(2):
             time.sleep(self.random.uniform(0, 1.5))
@@ -108,14 +110,13 @@ class Upgrade(Experiment):
         self.report_step("killed all nodes at the change of the format version")
 
     def damage_node(self):
-        """Damages one node only, because a peer must have each range intact."""
-        node = self.random.randrange(3)
+        node = self.damaged_node
         directory = self.get_data_directory(node)
-        self.restart_node(node, lambda _: misplace_blocks(directory, self.random))
+        is_old = self.status[node]["version"] != run_cli("--version").stdout.split()[1]
+        self.replace_node(node, is_old, lambda _: misplace_blocks(directory, self.random))
         self.report_step(f"damaged node {node} while stopped")
         self.transfer_leadership(node)
         self.report_step(f"damaged {misplace_blocks(directory, self.random)} blocks of the running leader")
-        return node
 
     def verify_storage(self, nodes):
         self.run_cluster_command("stop")
@@ -132,12 +133,12 @@ class Upgrade(Experiment):
         self.run_old_cli("cluster", "backup", "--server", self.servers, "--to", self.directory / "old-backups")
         self.report_step("took a backup")
         self.upgrade_nodes()
-        damaged_node = self.damage_node()
+        self.damage_node()
         self.start_consumer("batched")
         self.clients["producer"].wait(self.options.duration + RECOVERY_TIMEOUT_S)
         self.finish_workload()
         self.report_step("drained")
-        self.verify_storage(set(self.node_ids) - {damaged_node})
+        self.verify_storage(set(self.node_ids) - {self.damaged_node})
 
 
 def main():

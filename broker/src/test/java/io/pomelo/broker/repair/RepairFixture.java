@@ -36,7 +36,7 @@ final class RepairFixture {
   /** Within the header of an entry, block or envelope. */
   static final int DAMAGED_OFFSET = 12;
 
-  private static final long SEGMENT_BYTES = BrokerGroup.DISK_BUDGET_BYTES / 128;
+  static final long SEGMENT_BYTES = BrokerGroup.DISK_BUDGET_BYTES / 128;
   private static final Duration TIMER_DELAY = Duration.ofDays(30);
 
   final BrokerGroup brokers;
@@ -172,7 +172,7 @@ final class RepairFixture {
     }
   }
 
-  private static Path resolveSegment(long position) {
+  static Path resolveSegment(long position) {
     return SimulatedNode.DIRECTORY.resolve(
         "log/%020d.log".formatted(position - position % SEGMENT_BYTES));
   }

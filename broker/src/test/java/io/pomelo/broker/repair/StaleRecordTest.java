@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.Broker;
+import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.consumer.TestEntry;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.inspection.LocateMessageRequest;
+import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.raft.config.ScrubOptions;
 import io.pomelo.raft.simulation.SimulatedNode;
 import io.pomelo.storage.file.FileHandle;
@@ -71,6 +75,40 @@ class StaleRecordTest {
 
     assertThat(node.getFileSystem().exists(segment)).isFalse();
     fixture.brokers.assertBodies(fixture.orders, fixture.sentBodies);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "inspection-damaged-header-hides-message", message = "MESSAGE_NOT_FOUND")
+  void zeroedHeaderIsNotReportedAsAMissingMessage() throws IOException {
+    long recordId = fixture.brokers.producer.send(TestMessage.of(fixture.orders, "k", "located"));
+    long position = fixture.brokers.getBroker().getRecordIds().toPosition(recordId);
+    // A restart then neither replays the record nor caches it.
+    fixture.brokers.sendTraffic(0.1);
+    fixture.group.runFor(30_000);
+    fixture.group.getNodes().forEach(SimulatedNode::kill);
+    fixture.awaitRepair();
+    assertThat(locateMessage(recordId).name())
+        .withFailMessage("the intact record was not located")
+        .isEqualTo("NONE");
+    try (FileHandle handle =
+        fixture
+            .group
+            .awaitLeader()
+            .getFileSystem()
+            .open(RepairFixture.resolveSegment(position), OpenMode.WRITE)) {
+      handle.writeFully(
+          ByteBuffer.allocate(MessageRecord.HEADER_SIZE), position % RepairFixture.SEGMENT_BYTES);
+    }
+
+    assertThat(locateMessage(recordId)).isIn(ErrorCode.NONE, ErrorCode.STORAGE_FAILURE);
+  }
+
+  private ErrorCode locateMessage(long recordId) {
+    return fixture
+        .brokers
+        .executeRequest(
+            new RecordingConnection(), FrameType.LOCATE_MESSAGE, new LocateMessageRequest(recordId))
+        .errorCode();
   }
 
   private void replaceRecords(SimulatedNode<Broker> node, StoredFile kind) throws IOException {
