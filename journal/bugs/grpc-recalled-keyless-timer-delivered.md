@@ -9,5 +9,8 @@
 - **Second case, fixed:** The id's rounding can hide a retry that follows within 3 s, and some clients repeat the born time. A handle now also describes the copies if its timer
   has avoided the group of its call id. `CrossGroupRetryTest#recallCancelsTheTimersOfBothGroups` failed before.
 - **Cost:** Such a recall needs all groups of the topic. While the outage lasts, it cancels the timer that it names and then fails.
-- **Open:** Retries [of Node.js](retried-stock-send-stored-twice.md), and those [across a move](grpc-retry-across-move-stored-twice.md). By reading, so is a quick retry that
+- **Open in 0.3.0:** Retries [of Node.js](retried-stock-send-stored-twice.md), and those [across a move](grpc-retry-across-move-stored-twice.md). By reading, so is a quick retry that
   reaches the recovered group after the acknowledgement of another group was lost.
+- **Fix, in 0.4.0:** [attempts are related in apply](../send-attempts.md), and every recall without a key asks all groups of the topic, also those that only another group's metadata names.
+  `CrossGroupRetryTest#recallCancelsTheTimerOfAnAttemptThatAvoidedTheGroup`, the quick retry, failed before. A Node.js retry follows the rules of Remoting:
+  `RepeatedSendTest#recallOfANodeJsRetryNamesTheTimerOfItsFirstAttempt`. Those and the simulator replace `#recallCancelsTheEarlierAttemptOfATimerWithoutAKey`, which used two client ids for one call.

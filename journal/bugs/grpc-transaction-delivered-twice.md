@@ -11,3 +11,11 @@
 - **Failed attempt:** Before it relayed a check, the node searched all groups for a later message with that id, and then rolled the checked one back. One transaction remained of the call, but the node also
   rolled back another client's acknowledged transaction with the same id and content. [Such sends occur](grpc-distinct-sends-deduplicated.md), and a record lacks the client id.
 - **Not tried:** Storing the call id in the record, after which each check would still scan the topic's later messages, and need all groups. Keeping half messages with one group would fail their sends during its outage.
+- **Narrowed in 0.4.0:** [attempts are related in apply](../send-attempts.md). The first attempt of the reproducer was never acknowledged, so it is now rolled back without a check, in whichever group it lies, also for Node.js.
+  `AttemptTrackingTest#halfMessageIsRolledBackOnlyIfItIsNeverAcknowledged` and `#halfMessageIsCheckedOnlyAfterItsAcknowledgement` show that. The expected failure remains, since its first attempt is acknowledged.
+- **Proof for the rest** (apache/rocketmq-clients 4dc481dc): `ProducerImpl.send0` repeats the same `PublishingMessageImpl` after any failure, and the attempt number is only logged. Let group A acknowledge
+  attempt 1, let that response be lost, and let A lose its majority. Attempt 2 reaches group B, which cannot ask A. If B refuses, one group's outage fails sends without a key. If B stores it, the
+  client commits it, and A later checks attempt 1. The checker gets the same message id and content for both, and answers *commit*. For Node.js, A cannot take B's equal message for the same call, by
+  [history 2](retried-stock-send-stored-twice.md), so no fix exists.
+- **Not built, for the other clients:** their call id is unique, so A could ask every group for it before each check of a transaction without a key. All such checks would then wait for any
+  group's outage, and each group would have to keep its call ids for as long as another can be down. That trades a rare duplicate of a committed message for stalls and unbounded state.

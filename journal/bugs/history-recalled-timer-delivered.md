@@ -13,10 +13,12 @@
 - **Cost and limits:** such a send can take 0.4 s longer, and its recall searches timers and needs all groups of the topic.
   `pomelo timer cancel` still cancels
   one timer. The query is not effective while a node of 0.2.0 runs.
-- **Open, with tests that are expected to fail:** the first timer is still delivered if its acknowledgement is lost after the node has reported it.
+- **Open in 0.3.0:** the first timer is still delivered if its acknowledgement is lost after the node has reported it.
   It is also delivered after the retry of an asynchronous send, because `MQClientAPIImpl.onExceptionImpl` repeats the request with its first born time.
 - **Failed attempt:** treating every timer as a possible retry, and cancelling copies with an equal born time, passed the asynchronous test. It also
   cancelled the acknowledged timer of a second send of the object in the same millisecond, which
   `recallKeepsTheTimerOfALaterSendInTheSameMillisecond` now guards.
-- **Not tried:** a call id from the content and the born time would cover asynchronous timers with a key. It has the
-  [window of loss](remoting-calls-share-transaction.md) that half messages have.
+- **Fix of the open cases, in 0.4.0:** [attempts are related in apply](../send-attempts.md), which replaces the query above. The request id, not the born time, orders attempts, so an asynchronous
+  retry is covered. After a lost acknowledgement the recall fails and names the first timer, since that can be another send's.
+- **Tests:** `recallCancelsTheTimerOfAnEarlierAsynchronousAttempt` has lost its mark. `recallKeepsAndNamesATimerWhoseAcknowledgementMayBeLost` replaces two tests that
+  made the same requests and expected opposite results. `attemptThatArrivesAfterItsRecallIsNotStored`, `AttemptTrackingTest` and the simulator's seeds cover the rest.

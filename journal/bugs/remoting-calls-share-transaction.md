@@ -22,3 +22,6 @@
   32,768 reports.
 - **Second case, fixed:** a node acknowledged after 0.2 s even if [no majority had its report](remoting-recall-cancels-overlapping-timer.md), so a
   second call could still join the transaction. That file also has the open case of a forgotten fence.
+- **Fix, in 0.4.0:** [attempts are related in apply](../send-attempts.md), and Remoting attempts never share a transaction, so no report or fence can be forgotten. Each opens its own, and one that is
+  never acknowledged is rolled back. `AttemptTrackingTest#callsWithOneAssignableIdNeverShareATransaction` shows the rule. No history was found in which 0.3.0 still shared one.
+  Its remaining defect was the converse: `retryOfAHalfMessageWithAnOldKeyLeavesOneTransaction` failed before, with two open transactions.

@@ -22,3 +22,13 @@
   `attemptWithAShortTimeoutIsNotStoredBehindItsSuccessor` and `overtakenCallsOfAWaitingClientAreStored`. The reproducer then found 0 of 21 keys out of order.
 - **Cost:** 8 more bytes of log for each attempt, and a second table of up to 0.8 MiB in a checkpoint; throughput was not measured. A client that answers
   no probe learns of a refusal only at the send's deadline. A gRPC client that sets its clock back and reconnects at once can be refused for up to 2 minutes.
+- **Suspension and eviction, fixed in 0.4.0:** the refusal has its own code, `ATTEMPT_OVERTAKEN`, which fails no other send and drains no session, so the suspension is gone.
+  An evicted key is folded into one entry for its client, and an attempt behind that is probed. `concurrentCallDoesNotSuspendTheOrderOfItsConnection` failed before;
+  `AttemptTrackingTest#attemptIsNotStoredBehindASendOfAnEvictedOrderScope` covers the eviction. A client is still forgotten after 16,384 other clients, or 2 minutes.
+- **Proof for the interrupted send** (apache/rocketmq 0f3e45a16f): `NettyRemotingAbstract.invokeSyncImpl` waits in `CompletableFuture.get`, and catches only `ExecutionException` and
+  `TimeoutException`. `NettyRemotingClient.invokeSync` closes the channel only for the two exceptions that those become, and `DefaultMQProducerImpl.sendDefaultImpl` rethrows an
+  `InterruptedException`. So an interrupt sends no byte. History 1: a thread sends A, is interrupted, and sends B through another node, which overtakes A. History 2: two threads
+  send A and B. The nodes get the same requests and probe answers in both. The first needs A refused; refusing it in the second fails a valid send without any fault, and no
+  node can tell them apart. The application of the first has no result for A, and can avoid the case by not interrupting a send.
+- **Proof for under 0.1 s left:** `invokeSync` closes the channel at a timeout only if `left > MIN_CLOSE_TIMEOUT_MILLIS || left > timeoutMillis / 4`, and only with
+  `clientCloseSocketIfTimeout`. Otherwise the same two histories apply. A margin of 0 would cover short timeouts that do close, but would probe for most concurrent calls of a key.

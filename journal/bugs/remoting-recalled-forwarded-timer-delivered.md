@@ -13,5 +13,7 @@
 - **Second case, fixed:** Storing did not wait for the announcement, so a node that died in between left an unknown attempt. It now waits for a majority of any one group, which each retry asks,
   and `TimerSequencer` keeps a connection's timers in order meanwhile. That costs such a timer one more round trip. `RecentTimersTest#timerWithAnOldKeyWaitsForAMajorityToKnowIt` shows it,
   and replaces `#recallCancelsAnUnannouncedAttemptOfAnObjectWithAnOldKey`, which stored the unknown attempt by itself.
-- **Open:** An attempt is not recalled if it began over 10 s before the last one. `#recallCancelsAMuchEarlierAttemptOfAnObjectWithAnOldKey` is expected to fail. No longer bound was tried:
+- **Open in 0.3.0:** An attempt is not recalled if it began over 10 s before the last one. `#recallCancelsAMuchEarlierAttemptOfAnObjectWithAnOldKey` is expected to fail. No longer bound was tried:
   a request states neither its timeout nor its call, so any bound misses some retries. By reading, the same holds if the key's age passes a multiple of 15 minutes between the attempts.
+- **Fix, in 0.4.0:** [attempts are related in apply](../send-attempts.md). The age of a key no longer matters, and the announcements are gone. A copy is ignored only if both its due time and its
+  born time are over 10 minutes earlier. `#recallCancelsAMuchEarlierAttemptOfAnObjectWithAnOldKey` has lost its mark.

@@ -30,7 +30,7 @@ class ArchitectureTest {
           .withImportOption(location -> !location.contains("-tests.jar"))
           .importPackages("io.pomelo");
   private static final String[] DETERMINISTIC_PACKAGES =
-      toPackages("storage raft broker controller server.metadata");
+      toPackages("storage raft broker controller server.metadata connector");
 
   @ParameterizedTest
   @CsvSource({

@@ -19,6 +19,7 @@ import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.kernel.SeededRandom;
 import io.pomelo.simulation.restore.ClusterRestores;
 import io.pomelo.simulation.selfassignment.SelfAssignedConsumers;
+import io.pomelo.simulation.stock.StockSettings;
 import io.pomelo.simulation.stock.StockWorkload;
 import io.pomelo.simulation.workload.ClientMachine;
 import io.pomelo.simulation.workload.SimulatedWorkload;
@@ -118,9 +119,9 @@ public final class Simulation {
       }
       if (simulation.cluster.getBrokerGroups().size() > 1
           || kernel.getRandom().nextBoolean(STOCK_CLIENT_SHARE)) {
-        simulation.stockClients =
-            new StockWorkload(
-                kernel, simulation.cluster, simulation.workload, /* isTracked= */ !isUpgrade);
+        simulation.startStockClients(
+            StockSettings.createDefault(/* isTracked= */ !isUpgrade),
+            simulation.workload::isSending);
       }
       simulation.disks.scheduleChecks(FAULT_PHASE_NANOS);
       if (hasGrowth) {
@@ -201,6 +202,10 @@ public final class Simulation {
             kernel.getTrace().countEvent(RecoveryPath.UPGRADED_DURING_FAULTS);
           }
         });
+  }
+
+  public void startStockClients(StockSettings settings, BooleanSupplier isSending) {
+    stockClients = new StockWorkload(kernel, cluster, workload, settings, isSending);
   }
 
   private void startAdministration() {

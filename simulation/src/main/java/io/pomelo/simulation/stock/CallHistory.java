@@ -24,6 +24,9 @@ final class CallHistory {
    */
   private static final long MAX_CALL_DURATION_MS = TimeUnit.MINUTES.toMillis(9);
 
+  /** Exceeds the calls of a seed, but not those of a scenario under load. */
+  private static final int MAX_TRACED_CALLS = 10_000;
+
   static final class Call {
     /** Travels as the reconsume count, which no fingerprint covers. */
     final int number;
@@ -76,7 +79,9 @@ final class CallHistory {
 
   /** Prints {@code event} with {@code --trace}. */
   void traceCall(Call call, Supplier<String> event) {
-    kernel.getTrace().printLine("stock-" + call.number, event);
+    if (call.number < MAX_TRACED_CALLS) {
+      kernel.getTrace().printLine("stock-" + call.number, event);
+    }
   }
 
   void recordAcknowledgement(Call call, MessageId id) {

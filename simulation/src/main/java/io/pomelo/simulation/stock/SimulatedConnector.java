@@ -53,7 +53,7 @@ final class SimulatedConnector {
   static final int PORT = 7402;
 
   private static final String PRODUCER_GROUP = "stock-producers";
-  private static final long BUFFER_BYTES = 1 << 20;
+  private static final long BUFFER_BYTES = 8 << 20;
 
   private final SimulatedProcess process;
   private final StockFrame.Codec codec;

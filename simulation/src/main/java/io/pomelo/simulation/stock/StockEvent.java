@@ -3,6 +3,8 @@ package io.pomelo.simulation.stock;
 /** The situations of stock clients that a sweep counts. */
 public enum StockEvent {
   CONNECTORS_STARTED,
+  /** A timer or half message has been acknowledged. */
+  TRACKED_SEND_ACKNOWLEDGED,
   SEND_REPEATED,
   SEND_REFUSED,
   ATTEMPT_REFUSED,

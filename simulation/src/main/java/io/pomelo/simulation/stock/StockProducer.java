@@ -28,11 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class StockProducer {
   private static final int MAX_ATTEMPTS = 3;
   private static final long TIMEOUT_MS = 3000;
-  private static final long MAX_CALL_INTERVAL_NANOS = 200 * Kernel.MILLISECOND;
+  private static final long MIN_TASK_INTERVAL_NANOS = 5 * Kernel.MILLISECOND;
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
-
-  /** The cluster's faults rarely meet the milliseconds of an attempt, so the model adds its own. */
-  private static final double CONNECTION_FAULT_SHARE = 0.12;
 
   private final Kernel kernel;
   private final SeededRandom random;
@@ -41,6 +38,7 @@ final class StockProducer {
   private final StockFrame.Codec codec;
   private final CallHistory history;
   private final ClientKind kind;
+  private final StockSettings settings;
   private final MessageSource messages;
   private final String clientId;
   private final BooleanSupplier isSending;
@@ -60,11 +58,13 @@ final class StockProducer {
       StockFrame.Codec codec,
       CallHistory history,
       ClientKind kind,
+      StockSettings settings,
       BooleanSupplier isSending) {
     this.cluster = cluster;
     this.codec = codec;
     this.history = history;
     this.kind = kind;
+    this.settings = settings;
     this.isSending = isSending;
     kernel = process.getProcess().getKernel();
     random = kernel.getRandom();
@@ -95,11 +95,15 @@ final class StockProducer {
     runtime.schedule(HEARTBEAT_INTERVAL, this::sendHeartbeats);
   }
 
+  /** A pause of the process skips the calls that were due in it. */
   private void startCalls() {
     if (isSending.getAsBoolean()) {
-      new SendCall(messages.drawMessage()).sendAttempt();
-      runtime.schedule(
-          Duration.ofNanos(random.nextLong(MAX_CALL_INTERVAL_NANOS)), this::startCalls);
+      long intervalNanos = 0;
+      while (intervalNanos < MIN_TASK_INTERVAL_NANOS) {
+        new SendCall(messages.drawMessage()).sendAttempt();
+        intervalNanos += random.nextLong(2 * settings.meanCallIntervalNanos());
+      }
+      runtime.schedule(Duration.ofNanos(intervalNanos), this::startCalls);
     }
   }
 
@@ -186,7 +190,7 @@ final class StockProducer {
         bornAtMs = kind.renewsBornTime() ? runtime.getClock().getWallTimeMs() : bornAtMs;
       }
       StockChannel channel = chooseChannel();
-      if (random.nextBoolean(CONNECTION_FAULT_SHARE)) {
+      if (random.nextBoolean(settings.connectionFaultShare())) {
         injectConnectionFault(channel);
       }
       int requestId = ++lastRequestId;
@@ -254,6 +258,9 @@ final class StockProducer {
     private void handleAcknowledgement(SendRelay.Acknowledgement acknowledgement) {
       history.recordAcknowledgement(call, acknowledgement.id());
       String handle = acknowledgement.recallHandle();
+      if (call.isTransactional || handle != null) {
+        kernel.getTrace().countEvent(StockEvent.TRACKED_SEND_ACKNOWLEDGED);
+      }
       if (call.isTransactional) {
         call.transactionState =
             random.nextBoolean(0.7) ? TransactionState.COMMITTED : TransactionState.ROLLED_BACK;

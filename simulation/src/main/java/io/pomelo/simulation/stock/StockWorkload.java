@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Runs a connector on every node, a producer of each {@link ClientKind}, and a native consumer of
@@ -29,15 +30,15 @@ public final class StockWorkload implements ClusterObserver {
   private final Map<Machine, SimulatedProcess> connectorProcesses = new HashMap<>();
   private final List<StockProducer> producers = new ArrayList<>();
 
-  /**
-   * Returns once the topic and its subscription exist. No fault may have begun.
-   *
-   * @param isTracked whether all groups have format version 4 from the start
-   */
+  /** Returns once the topic and its subscription exist. No fault may have begun. */
   public StockWorkload(
-      Kernel kernel, SimulatedCluster cluster, SimulatedWorkload workload, boolean isTracked) {
+      Kernel kernel,
+      SimulatedCluster cluster,
+      SimulatedWorkload workload,
+      StockSettings settings,
+      BooleanSupplier isSending) {
     this.cluster = cluster;
-    history = new CallHistory(kernel, isTracked);
+    history = new CallHistory(kernel, settings.isTracked());
     kernel.getTrace().countEvent(StockEvent.CONNECTORS_STARTED);
     cluster.addObserver(this);
 
@@ -62,7 +63,8 @@ public final class StockWorkload implements ClusterObserver {
               codec,
               history,
               kind,
-              workload::isSending));
+              settings,
+              isSending));
       producers.getLast().start();
     }
   }

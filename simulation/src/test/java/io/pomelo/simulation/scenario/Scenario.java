@@ -19,6 +19,7 @@ import io.pomelo.simulation.cluster.ReplicaGroup;
 import io.pomelo.simulation.cluster.SimulatedCluster;
 import io.pomelo.simulation.fault.UndoList;
 import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.stock.StockSettings;
 import io.pomelo.simulation.workload.SimulatedWorkload;
 import io.pomelo.simulation.workload.WorkloadSettings;
 import io.pomelo.storage.log.LogOptions;
@@ -181,7 +182,15 @@ final class Scenario {
   }
 
   long countErrors(ErrorCode errorCode) {
-    return kernel.getTrace().getCounts().getOrDefault(errorCode, 0L);
+    return countEvents(errorCode);
+  }
+
+  long countEvents(Enum<?> event) {
+    return kernel.getTrace().getCounts().getOrDefault(event, 0L);
+  }
+
+  void startStockClients(StockSettings settings, BooleanSupplier isSending) {
+    simulation.startStockClients(settings, isSending);
   }
 
   /**

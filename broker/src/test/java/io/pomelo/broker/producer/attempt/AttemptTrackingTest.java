@@ -314,7 +314,7 @@ class AttemptTrackingTest {
             .toList();
     ProduceResponse response = node.sendAttempts(Collections.nCopies(BATCH_SIZE, timer), attempts);
     assertThat(response.rejections()).isEmpty();
-    long recordSize = MessageRecord.HEADER_SIZE + "order-1".length() + "timer".length();
+    int recordSize = MessageRecord.HEADER_SIZE + "order-1".length() + "timer".length();
     return LongStream.range(0, BATCH_SIZE)
         .map(index -> response.firstRecordPosition() + index * recordSize)
         .toArray();
