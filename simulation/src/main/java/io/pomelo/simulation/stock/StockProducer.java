@@ -227,7 +227,14 @@ final class StockProducer {
 
     /** {@code response} is null after a timeout or the connection's end. */
     private void handleResponse(StockFrame.@Nullable Response response) {
-      history.traceCall(call, () -> "gets " + response);
+      // An acknowledgement's string has an identity hash, which differs between runs.
+      history.traceCall(
+          call,
+          () ->
+              "gets "
+                  + (response == null || response.acknowledgement() == null
+                      ? response
+                      : "id " + response.acknowledgement().id()));
       if (response != null && response.acknowledgement() != null) {
         incompleteCallCount--;
         handleAcknowledgement(response.acknowledgement());
