@@ -391,7 +391,7 @@ A further model read the change to `OptionalFeatureScenarioTest.consumerWritesTr
 
 ## References with checksums
 
-These changes await a second reader.
+The verdicts on these changes are in the next section.
 
 | Test | Change | Why |
 |---|---|---|
@@ -401,3 +401,28 @@ These changes await a second reader.
 | `TruncatedRecordTest` | The former expected failure passes the reference's checksum. The other two pass none | They still test the erasure |
 | `StorageVerifierTest` | Its forged entries have the wide layout | |
 | `QueueIndexCrashTest` | Entries have the new fields, and the version rises during most runs | |
+
+## Release 0.4.0
+
+A model that wrote none of the changes read every hunk that removes a line from a test, the simulator or the benchmark since 0.3.0. It ran none of those tests.
+Of the three deleted classes below, it checked only that their subjects were replaced. Renames and new parameters are omitted.
+
+| Test | Verdict |
+|---|---|
+| `KeySearchTimeLimitTest` | Weaker. The expected failure demanded a complete result, and its replacement only a mark. Such a search still omits messages |
+| `RecoveryFaultTest` | Weaker. The expected failure demanded a start without space; the test now expects that start to fail, and the next one to recover everything |
+| `BatchTransactionTest#committedBatchOfAManagerThatIsNoBeanSucceeds` | Weaker by design: the first batch fails and is repeated as single messages. That is the cost of acknowledging no rolled-back batch |
+| `shortTimersCauseNoCompaction`, `backlogThatIsBeingConsumedIsNotCopied` | Narrower. The assertions are the same, but the topics keep no history, since compaction now preserves it on purpose. They no longer bound the copying with the default retention |
+| `slowDiskRefusesNoCancellation` | As strict about the effect, and now checks that the timer never fires. The caller's result is unknown instead of success |
+| `TopicLimitsTest` | As strict: the range has the same width, and the bound on the sum is unchanged |
+| Refusals in `MajorityLossTest`, `SendSchedulerTest`, `RemotingConnectionTest`, `FailureCopyTest`, `OffsetSequenceTest` | The codes follow the new contract, which promises a refusal less often. `MajorityLossTest` still requires that the message never arrives |
+| Remoting `RepeatedSendTest` | Tests of the search for copies have lost their subject. Two expected failures pass. A lost acknowledgement now fails the recall and names the copy. Half messages are awaited, since a rollback replaces their merging |
+| `recallKeepsTheTimerOfAMuchEarlierCallWithTheSameKey` | Deleted. Its timer was unacknowledged, which a recall may now cancel. `SendHistoryTest` adds acknowledged sends of one object |
+| gRPC `RepeatedSendTest` | Stricter where it counts stored timers instead of comparing responses. Its recall of a keyless copy under another client id is gone, since that id is now part of the identity |
+| `RecentTimersTest`, `AcknowledgedTimersTest`, `TimerSequencerTest`, the search in `RecallHandleTest`, the announcement in `RemotingFuzzTest` | Their subjects are gone |
+| `SecuredBackupTest` | Its subject, the inference from the log, is gone. Every backup of unknown security now needs `--insecure` for an open cluster |
+| Cases for serving at format versions 1 and 2, in `GrowthTest`, `ControllerTest`, `ProducerServiceTest`, `VersionNegotiationTest`, `NodeMessagesTest`, `TopologyRecoveryTest` and the simulator | Their subject is gone. Upgrades with a full stop have new tests |
+| `TruncatedRecordTest`, `StorageVerifierTest`, `QueueIndexCrashTest`, `LostWriteTest`, `PartialRestoreTest`, `PromoteSurvivorTest`, `SnapshotTest`, `ArchitectureTest` | As strict or stricter |
+| `ScheduleCrashTest` | As strict, but it runs only versions 1 and 2, so it checks no timer's checksum or 64-bit key hash after a crash |
+| Several JVMs for a module | The assertions are unchanged. `@Isolated` now holds only within one JVM, so such tests share the processors |
+| Nodes without the optimizing compiler | Less coverage of races that only its reordering exposes. `integration-tests` keeps that compiler |

@@ -32,3 +32,7 @@
   node can tell them apart. The application of the first has no result for A, and can avoid the case by not interrupting a send.
 - **Proof for under 0.1 s left:** `invokeSync` closes the channel at a timeout only if `left > MIN_CLOSE_TIMEOUT_MILLIS || left > timeoutMillis / 4`, and only with
   `clientCloseSocketIfTimeout`. Otherwise the same two histories apply. A margin of 0 would cover short timeouts that do close, but would probe for most concurrent calls of a key.
+- **Seen with the default timeout in 0.4.0:** twelve threads shared one producer with a timeout of 3 s, none was interrupted, and a leader was paused. One key was stored
+  as 121, 120, in 1 of 6 runs. Its sender continued after failures, and 120 had no earlier copy, so its call cannot have been acknowledged. The cause is inferred, since
+  that run recorded no born times: one thread's timeout closes the shared connection, and the other threads retry with only milliseconds left. Such a retry is under 0.1 s
+  older than its successor. `retryAtTheEndOfItsTimeoutIsNotStoredBehindItsSuccessor` replays that, and is expected to fail. A timeout of 3 s thus does not avoid the bug.

@@ -425,6 +425,21 @@ class RepeatedSendTest extends Scenario {
     assertThat(listMessages()).as("messages of the key").hasSize(1);
   }
 
+  /** Another thread's timeout closes the shared connection, so a retry can have only 10 ms left. */
+  @Test
+  @ExpectedFailure(bug = "remoting-delayed-send-stored-late", message = "messages of the key")
+  void retryAtTheEndOfItsTimeoutIsNotStoredBehindItsSuccessor() throws Exception {
+    createTopic(1);
+    Message message = createMessage("first", SHARDING_KEY, "order-1");
+    long bornAtMs = beginCall(message);
+    RemotingCommand abandonedRetry = createAttempt(message, bornAtMs);
+    message.setBody(new byte[1]);
+    sendAttempt(SECOND_GROUP_NODE, createAttempt(message, bornAtMs + 10));
+    sendAbandonedAttempt(FIRST_GROUP_NODE, abandonedRetry);
+
+    assertThat(listMessages()).as("messages of the key").hasSize(1);
+  }
+
   @Test
   void overtakenCallsOfAWaitingClientAreStored() throws Exception {
     createTopic(1);
