@@ -1,0 +1,1 @@
+# Running the test suite side by side
