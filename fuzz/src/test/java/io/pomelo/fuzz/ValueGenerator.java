@@ -111,7 +111,7 @@ final class ValueGenerator {
   }
 
   private Object generateComponent(RecordComponent component) {
-    if (component.getName().endsWith("FormatVersion")) {
+    if (component.getName().matches(".*[fF]ormatVersion")) {
       return random.nextInt(1, 256);
     }
     boolean isNull =

@@ -1,6 +1,8 @@
 package io.pomelo.protocol.metadata;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.Wire;
 import java.util.Map;
@@ -96,8 +98,17 @@ public record AlterTopicRequest(
         readOptional(source, BacklogPolicy::decode),
         readOptional(source, Wire::readVarLong),
         source.isReadable() ? TopicAttributes.readValues(source) : Map.of(),
-        source.isReadable() && source.readBoolean(),
+        readKeepsAttributes(source),
         source.isReadable() ? Wire.readVarLong(source) : null);
+  }
+
+  /** The value false is written only before a {@code minRetentionMs}. */
+  private static boolean readKeepsAttributes(ByteBuf source) {
+    if (source.readableBytes() == 1 && !source.getBoolean(source.readerIndex())) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT, "ALTER_TOPIC ends before its min-retention");
+    }
+    return source.isReadable() && source.readBoolean();
   }
 
   @Override
