@@ -85,6 +85,9 @@ public final class GrowthDriver {
   private LayoutSummary layoutSummary = new LayoutSummary(0, Map.of(), Map.of(), new HashMap<>());
   private boolean isStepInFlight;
 
+  /** The refusals to report. Unlike a summary's, they remain while their move is tried again. */
+  private final Map<Integer, String> lastRefusalsByGroup = new HashMap<>();
+
   /** The targets of the last submitted move. */
   private Set<Integer> moveTargetIds = Set.of();
 
@@ -196,12 +199,14 @@ public final class GrowthDriver {
     // A step that another change has outdated moves nothing.
     if (step.action() == Action.MOVE_QUEUES && catalog.getUnpublishedMove() != null) {
       LOGGER.info("Moving queues of group {} to groups {}", step.ids().getFirst(), moveTargetIds);
+      lastRefusalsByGroup.remove(step.ids().getFirst());
     } else if (step.action() == Action.MOVE_QUEUES) {
       gate.onMoveIgnored();
     }
     if (refusal != null) {
       LOGGER.warn("Cannot move the queues of group {}: {}", step.ids().getFirst(), refusal);
       getLayoutSummary().refusalsByGroup().put(step.ids().getFirst(), refusal);
+      lastRefusalsByGroup.put(step.ids().getFirst(), refusal);
       refusalEndNanos = clock.getMonotonicNanos() + REFUSAL_DELAY_NANOS;
     }
   }
@@ -234,7 +239,7 @@ public final class GrowthDriver {
               "",
               "no leader of the group has reported to the controller for 2s"));
     }
-    String refusal = getLayoutSummary().refusalsByGroup().get(groupId);
+    String refusal = lastRefusalsByGroup.get(groupId);
     if (refusal != null) {
       waits.add(new GrowthWait(groupId, Cause.LIMIT_EXCEEDED, "", refusal));
     }
@@ -268,6 +273,7 @@ public final class GrowthDriver {
   /** A seal refuses sends until the successors accept them, so all groups concerned must be up. */
   private void proposeMove() {
     LayoutSummary current = getLayoutSummary();
+    lastRefusalsByGroup.keySet().retainAll(current.pendingMoves().keySet());
     if (clock.getMonotonicNanos() - refusalEndNanos >= 0) {
       current.refusalsByGroup().clear();
     }
