@@ -142,7 +142,10 @@ public final class LocalClusterBuilder {
     int newBasePort =
         basePort != null
             ? basePort
-            : FreePorts.findBasePort(nodeCount * ClusterLayout.PORTS_PER_NODE);
+            :
+            // An added group takes the next ports, which no other cluster may select meanwhile.
+            FreePorts.findBasePort(
+                ClusterLayout.countNodes(newGroupCount + 1) * ClusterLayout.PORTS_PER_NODE);
     Settings defaults =
         new Settings()
             .set(

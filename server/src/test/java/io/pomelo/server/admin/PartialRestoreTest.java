@@ -352,6 +352,10 @@ class PartialRestoreTest {
   private void moveControllerAfterBackup() throws IOException {
     cluster.startCluster(1);
     cluster.createTopic("orders");
+    try (PomeloClient client = cluster.openClient()) {
+      // Without an unexpired message in its backup, the draining group is removed once restored.
+      client.newProducer().send(Message.builder("orders").key("a").body("backed up").build());
+    }
     takeBackup();
     cluster.addGroup();
     moveControllerToAddedGroup();
