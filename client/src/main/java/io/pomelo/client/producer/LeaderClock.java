@@ -2,6 +2,7 @@ package io.pomelo.client.producer;
 
 import io.pomelo.client.cluster.Call;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.producer.ClockReading;
 import io.pomelo.protocol.producer.LeaderTime;
@@ -20,11 +21,16 @@ record LeaderClock(int nodeId, ClockReading reading, long receivedAtNanos) {
 
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** Bounds how long attempts stay untracked after their group's format version has risen. */
+  private static final long MAX_UPGRADE_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** Covers clock rates that differ by 0.3% during {@link #MAX_AGE_NANOS}. */
   private static final long DRIFT_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   boolean isValidFor(int leaderId, long nowNanos) {
-    return leaderId == nodeId && nowNanos - receivedAtNanos < MAX_AGE_NANOS;
+    boolean mayBeUpgraded = reading.groupFormatVersion() < FormatVersion.CURRENT;
+    return leaderId == nodeId
+        && nowNanos - receivedAtNanos < (mayBeUpgraded ? MAX_UPGRADE_AGE_NANOS : MAX_AGE_NANOS);
   }
 
   /** Returns a form of the PRODUCE call that the leader refuses once {@code batch} has expired. */

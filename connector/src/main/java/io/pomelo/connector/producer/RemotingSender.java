@@ -106,7 +106,8 @@ public record RemotingSender(
               attempt,
               uniqueKey,
               message.isTransactional(),
-              attempt.identity() != null && UniqueKey.isOlderThanAttempt(uniqueKey, bornAtMs)));
+              // An asynchronous retry repeats the first attempt's request, with its born time.
+              /* mayBeRepeated= */ true));
     }
     return converted;
   }

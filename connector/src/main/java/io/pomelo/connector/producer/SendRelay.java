@@ -229,7 +229,7 @@ public final class SendRelay {
    */
   private boolean mayHaveUntrackedCopy(StockMessage message, StoredMessage stored) {
     if (!message.attempt().hasGeneratedId()) {
-      return message.seemsRepeated();
+      return message.mayBeRepeated();
     }
     TopicMetadata topic =
         gateway
@@ -238,7 +238,7 @@ public final class SendRelay {
             .getMetadata()
             .findTopic(message.message().getTopic());
     return message.message().getPlacementHash() == KeyHash.NO_KEY
-        && (message.seemsRepeated()
+        && (message.mayBeRepeated()
             || (topic != null
                 && topic.routeKey(message.getRoutingHash()).groupId() != stored.id().groupId()));
   }

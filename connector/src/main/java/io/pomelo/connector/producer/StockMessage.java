@@ -9,15 +9,15 @@ import java.util.UUID;
  * One message of a RocketMQ client's send request, ready to be stored.
  *
  * @param uniqueKey the message id that the client has generated, or an empty string
- * @param seemsRepeated whether that id is older than the attempt. Only a group of format version 3
- *     needs this estimate
+ * @param mayBeRepeated whether an earlier attempt of the call may exist. Only a group of format
+ *     version 3 needs this estimate
  */
 public record StockMessage(
     Message message,
     SendAttempt attempt,
     String uniqueKey,
     boolean isTransactional,
-    boolean seemsRepeated) {
+    boolean mayBeRepeated) {
   /** Returns the hash by which a producer selects a queue while all groups are healthy. */
   public long getRoutingHash() {
     UUID callId = attempt.callId();

@@ -20,9 +20,6 @@ record UniqueKey(String processId, long ageMs) {
   /** An older key does not stem from the present call. */
   static final long MAX_CALL_DURATION_MS = 30_000;
 
-  /** A first attempt reads its clock twice, which can advance by a millisecond in between. */
-  private static final long MIN_REPEATED_AGE_MS = 2;
-
   /** In every time zone, a month begins at a multiple of this. */
   private static final long ZONE_OFFSET_STEP_MS = TimeUnit.MINUTES.toMillis(15);
 
@@ -47,14 +44,5 @@ record UniqueKey(String processId, long ageMs) {
     long timeMs = HexFormat.fromHexDigitsToLong(text, timeIndex, timeIndex + TIME_LENGTH);
     return new UniqueKey(
         text.substring(0, timeIndex), Math.floorMod(bornAtMs - timeMs, ZONE_OFFSET_STEP_MS));
-  }
-
-  /**
-   * Returns whether an earlier attempt can have had the key. One that the application has assigned
-   * shows no age.
-   */
-  static boolean isOlderThanAttempt(String text, long bornAtMs) {
-    UniqueKey key = tryParse(text, bornAtMs);
-    return key == null ? !text.isEmpty() : key.ageMs() >= MIN_REPEATED_AGE_MS;
   }
 }
