@@ -77,7 +77,8 @@ final class ValueGenerator {
               .openAt(generateInt(), generateInt(), generateInt());
       case "TopicMetadata" -> generateTopic();
       case "BootstrapPlan" -> generatePlan();
-      case "Move" -> generateRecord(chooseElement(List.of(valueClass.getPermittedSubclasses())));
+      case "Move", "IndexPart", "Local" ->
+          generateValue(chooseElement(List.of(valueClass.getPermittedSubclasses())));
       default ->
           valueClass.isEnum()
               ? chooseElement(List.of(valueClass.getEnumConstants()))
