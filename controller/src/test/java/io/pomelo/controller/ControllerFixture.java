@@ -9,6 +9,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.ManualClock;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.GroupLoad;
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -60,6 +62,11 @@ final class ControllerFixture {
 
   /** What the source of each pending move reports, unless it is being cancelled. */
   MoveReport.Stage sourceStage = MoveReport.Stage.HANDED_OVER;
+
+  long groupBudgetBytes = MemoryUse.UNKNOWN_BUDGET;
+
+  /** Answers the reservations of the groups that report a budget. */
+  Consumer<NodeRequestSender.Callback> reservationHandler = _ -> {};
 
   int givenUpQueueCount;
   private long operationCount;
@@ -219,6 +226,8 @@ final class ControllerFixture {
         (nodeId, type, _, callback) -> {
           if (type == FrameType.DESCRIBE_LOAD) {
             callback.onResponse(encodeValue(loadSource.apply(nodeId / 3)));
+          } else if (type == FrameType.RESERVE_QUEUES) {
+            reservationHandler.accept(callback);
           }
         });
     log.applyCommands(controller);
@@ -244,7 +253,7 @@ final class ControllerFixture {
             appliedVersion,
             List.of(),
             List.of(),
-            MemoryUse.UNKNOWN_BUDGET,
+            groupBudgetBytes,
             groupFormatVersion,
             moves,
             givenUpQueueCount));

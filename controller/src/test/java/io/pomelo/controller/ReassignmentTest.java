@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.pomelo.controller.metadata.CatalogStep;
 import io.pomelo.controller.placement.HashShare;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.growth.GroupLoad;
 import io.pomelo.protocol.growth.GroupLoad.KeyLoad;
 import io.pomelo.protocol.growth.GrowthWait;
@@ -26,6 +30,7 @@ import io.pomelo.protocol.metadata.Shard;
 import io.pomelo.protocol.metadata.ShardMove;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.move.MoveReport;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +98,30 @@ class ReassignmentTest {
     fixture.groupFormatVersion = FormatVersion.V4;
     fixture.finishMoves();
     assertThat(getTopic("orders").listQueues(1)).hasSize(4);
+  }
+
+  @Test
+  void refusedMoveIsReportedWhileItIsRetried() {
+    fixture.groupBudgetBytes = 256L << 20;
+    fixture.createTopic("orders", 8);
+    fixture.addGroup(1);
+    fixture.reservationHandler =
+        callback ->
+            callback.onFailure(ErrorCode.LIMIT_EXCEEDED, new ErrorResponse(-1, "no memory"));
+    fixture.rebalanceGroups();
+    fixture.runUntil(() -> listWaitCauses().contains(GrowthWait.Cause.LIMIT_EXCEEDED));
+
+    List<NodeRequestSender.Callback> retries = new ArrayList<>();
+    fixture.reservationHandler = retries::add;
+    fixture.createTopic("stock", 2);
+    fixture.runUntil(() -> !retries.isEmpty());
+    assertThat(listWaitCauses()).contains(GrowthWait.Cause.LIMIT_EXCEEDED);
+
+    fixture.reservationHandler =
+        callback -> callback.onResponse(Unpooled.buffer().writeByte(2).writeZero(2));
+    fixture.runUntil(() -> !fixture.getMetadata().getShards().moves().isEmpty());
+    fixture.runRound();
+    assertThat(listWaitCauses()).doesNotContain(GrowthWait.Cause.LIMIT_EXCEEDED);
   }
 
   @Test

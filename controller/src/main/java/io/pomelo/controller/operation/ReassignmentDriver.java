@@ -59,7 +59,8 @@ public final class ReassignmentDriver {
   /** The key in {@link #refusalsByShardId} of a step that concerns all shards. */
   private static final int ALL_SHARDS = -1;
 
-  private record Refusal(String message, long metadataVersion, long endNanos) {}
+  /** It delays the next attempt of its step, and is reported until the step is no longer needed. */
+  private record Refusal(Action action, String message, long metadataVersion, long endNanos) {}
 
   private final MetadataCatalog catalog;
   private final ReplicatedLog log;
@@ -151,19 +152,15 @@ public final class ReassignmentDriver {
       }
       return;
     }
-    long nowNanos = clock.getMonotonicNanos();
     refusalsByShardId
-        .values()
-        .removeIf(
-            refusal ->
-                refusal.metadataVersion() != metadata.getVersion()
-                    || nowNanos - refusal.endNanos() >= 0);
+        .entrySet()
+        .removeIf(entry -> !isStepNeeded(metadata, entry.getValue().action(), entry.getKey()));
     tracker.removeEndedMoves(metadata.getShards());
     if (advanceMoves(metadata)) {
       return;
     }
     boolean mayChangeLayout =
-        !isGatedStepInFlight && gate.isEmpty() && !refusalsByShardId.containsKey(ALL_SHARDS);
+        !isGatedStepInFlight && gate.isEmpty() && !isRetryDelayed(ALL_SHARDS);
     boolean isIdle = metadata.getShards().moves().isEmpty();
     boolean needsPlan = catalog.getShards().needsPlan(metadata);
     advanceSurvey(metadata, needsPlan && mayChangeLayout && isIdle && findSealedTopic() == null);
@@ -198,10 +195,30 @@ public final class ReassignmentDriver {
       refusalsByShardId.put(
           step.action() == Action.BEGIN_MOVE ? (int) step.id() : ALL_SHARDS,
           new Refusal(
+              step.action(),
               refusal,
               catalog.getMetadata().getVersion(),
               clock.getMonotonicNanos() + REFUSAL_DELAY_NANOS));
     }
+  }
+
+  private boolean isRetryDelayed(int shardId) {
+    Refusal refusal = refusalsByShardId.get(shardId);
+    return refusal != null
+        && refusal.metadataVersion() == catalog.getMetadata().getVersion()
+        && clock.getMonotonicNanos() - refusal.endNanos() < 0;
+  }
+
+  private boolean isStepNeeded(ClusterMetadata metadata, Action action, int shardId) {
+    return switch (action) {
+      case APPLY_PLAN -> catalog.getShards().needsPlan(metadata);
+      case ALIGN_TOPICS -> catalog.getShards().needsAlignment();
+      case BEGIN_MOVE ->
+          metadata.getShards().findMoveOfShard(shardId) == null
+              && listMisplacedShards(metadata).stream()
+                  .anyMatch(shard -> shard.shardId() == shardId);
+      default -> isRetryDelayed(shardId);
+    };
   }
 
   /** Returns the groups that may still have to give shards away. */
@@ -353,7 +370,7 @@ public final class ReassignmentDriver {
     int targetId = shard.plannedGroupId();
     List<ShardMove> moves = metadata.getShards().moves();
     long shardsVersion = metadata.getShards().version();
-    return !refusalsByShardId.containsKey(shard.shardId())
+    return !isRetryDelayed(shard.shardId())
         && reports.isAvailable(sourceId, shardsVersion)
         && reports.isAvailable(targetId, shardsVersion)
         && moves.stream()
