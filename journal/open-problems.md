@@ -1,7 +1,42 @@
 # Open problems
 
-The state of 0.3.0, which is not released. "By reading" marks what no run has confirmed. Independent models reproduced 147 bugs in 0.2.0, and over 100 more
+The state of 0.4.0, which is not released. "By reading" marks what no run has confirmed. Independent models reproduced 147 bugs in 0.2.0, and over 100 more
 while those were being fixed. [runs-0.2.md](runs-0.2.md) has the speed of 0.2.0, including its unexplained stalls at high rates, and [fix-costs.md](fix-costs.md) what the fixes cost.
+
+## Splits and moves are not in this tree yet
+
+Atomic splits, whole-shard moves and key leases are built on the branch `shards`. It cannot be released before stored seals are converted, so this tree still seals.
+The branch is the second parent of the last commit named "Keep the history of the branch shards", which takes none of its files. Its `journal/shards.md` has the design, and
+`shard-placement.md`, `queue-splits.md`, `queue-history.md`, `shard-moves.md`, `key-leases.md`, `remoting-growth.md` and `seal-migration.md` each end with their remaining work.
+
+**Do not merge that commit into the branch in the usual way, which would revert the branch.** Continue like this:
+
+```sh
+keep=$(git log -1 --format=%H --grep='^Keep the history of the branch shards' main)
+git switch -C shards "$keep^2"
+git merge "$keep^1"          # everything before that commit
+git merge -s ours "$keep"    # after this, merges in both directions work as usual
+git merge main
+```
+
+The full suite has never run on the branch.
+
+## Not started
+
+- A Remoting consumer's position as replicated state (the branch has a design, `remoting-positions.md`), and models of the stock consumers in the simulator.
+- Subscriptions as controller metadata; resets, dead-letter moves and node replacements as controller operations; `cluster adopt-group`.
+- The shorter manual in three folders. `witness` and `compaction` keep their names, because the user docs show them.
+
+## Costs and gaps of 0.4.0
+
+- **Unmeasured costs.** Half messages and Remoting timers of stock clients take a second commit; single runs on a busy machine [lost up to half](send-attempts.md#results-and-cost) of their rate. Throughput on a
+  full disk may fall, because compaction now copies small histories. References are a quarter larger. 40,000 stock sends a second are shown only in the simulator.
+- The recall of a Remoting timer that was sent below format version 4 cancels it, but fails as unknown. An added group is at version 3 until all its members have reported.
+- Dead space is reclaimed before history only while live data is below half of the capacity. The default `memory-budget` assumes one node on a host.
+- `message get`, `message find` and `timer list` fail with `STORAGE_FAILURE` at a damaged record, and try no other replica.
+- `ScheduleCrashTest` runs only format versions 1 and 2. `StateDigest` compares the section `deletion-pass`, which it lists as local. Some checks of versions below 3 remain, because the simulator writes old data with them.
+- [Independent runs](stock-send-check.md) of stock sends covered Remoting 5.5.1 only: not gRPC, batches, growth or a full `send_attempts` share.
+- Not run on this tree: the 147 reproducers, `check-back-storm`, `timer-burst`, thousands of seeds, and a second reading of the changes to `CodecPropertyTest`, `PartialRestoreTest` and `SendHistoryTest`.
 
 ## Open bugs
 
@@ -9,16 +44,14 @@ Each has a test that is expected to fail, unless its row says otherwise.
 
 | Bug | State |
 |---|---|
-| [rollback-without-witness-loses-entries](bugs/rollback-without-witness-loses-entries.md) | Open after a failed attempt |
-| [history-recalled-timer-delivered](bugs/history-recalled-timer-delivered.md) | Partly fixed, and a further attempt failed |
-| [retried-stock-send-stored-twice](bugs/retried-stock-send-stored-twice.md) | Partly fixed |
+| [rollback-without-witness-loses-entries](bugs/rollback-without-witness-loses-entries.md) | No fix exists; its file has the proof |
+| [retried-stock-send-stored-twice](bugs/retried-stock-send-stored-twice.md) | A duplicate; its file has the proof |
 | [grpc-stale-fifo-copies](bugs/grpc-stale-fifo-copies.md) | Partly fixed |
 | [remoting-growth-reorders-selectors-and-broadcasts](bugs/remoting-growth-reorders-selectors-and-broadcasts.md) | Fixed for orderly broadcast consumers; selectors have no fix |
 | [growth-commit-order-waits-after-split](bugs/growth-commit-order-waits-after-split.md) | Fixed for splits; open after a failed attempt for moves |
 | [growth-timer-overlaps-key-across-seal](bugs/growth-timer-overlaps-key-across-seal.md) | Partly fixed, and a further attempt failed |
 | [core-redelivery-overlaps-key-in-drop-topic](bugs/core-redelivery-overlaps-key-in-drop-topic.md) | Partly fixed, and a further attempt failed |
-| [security-trial-restore-drops-authentication](bugs/security-trial-restore-drops-authentication.md) | Partly fixed; no fix exists for a backup without any producer |
-| [recovery-promotion-drops-added-group](bugs/recovery-promotion-drops-added-group.md) | Partly fixed |
+| [recovery-promotion-drops-added-group](bugs/recovery-promotion-drops-added-group.md) | No longer silent. Delivering what such a group acknowledged needs `cluster adopt-group` |
 | [growth-open-transaction-exhausts-quota](bugs/growth-open-transaction-exhausts-quota.md) | Partly fixed |
 | [remoting-open-transaction-blocks-other-keys](bugs/remoting-open-transaction-blocks-other-keys.md) | Partly fixed; its file shows why the rest has no fix |
 | [remoting-timers-wait-for-route-query](bugs/remoting-timers-wait-for-route-query.md) | Partly fixed |
@@ -27,35 +60,30 @@ Each has a test that is expected to fail, unless its row says otherwise.
 | [outside-remoting-restarted-producer-gets-no-checks](bugs/outside-remoting-restarted-producer-gets-no-checks.md) | Open after a failed attempt |
 | [outside-remoting-vip-channel-fails](bugs/outside-remoting-vip-channel-fails.md) | Fixed for producers; open after a failed attempt for consumers |
 | [remoting-lite-pull-commit-ignored-after-replay](bugs/remoting-lite-pull-commit-ignored-after-replay.md) | Partly fixed |
-| [remoting-recalled-forwarded-timer-delivered](bugs/remoting-recalled-forwarded-timer-delivered.md) | Partly fixed; no attempt for retries over 10 s later |
-| [remoting-recall-times-out-beside-burst](bugs/remoting-recall-times-out-beside-burst.md) | Partly fixed |
 | [broker-election-restarts-silent-lease](bugs/broker-election-restarts-silent-lease.md) | Partly fixed, and a further attempt failed |
 | [broker-outage-stalls-shared-topics](bugs/broker-outage-stalls-shared-topics.md) | Open after a failed attempt |
 | [client-slow-call-idles-moving-queue](bugs/client-slow-call-idles-moving-queue.md) | Open after failed attempts |
 | [broker-timers-late-after-cold-restart](bugs/broker-timers-late-after-cold-restart.md) | Open without an attempt. Its test covers only the log's replay |
 | [remoting-offset-range-below-base-omits-messages](bugs/remoting-offset-range-below-base-omits-messages.md) | Partly fixed |
 | [growth-successor-expires-before-predecessor](bugs/growth-successor-expires-before-predecessor.md) | Fixed for expiry by age; no attempt for expiry by size or for space |
-| [grpc-transaction-delivered-twice](bugs/grpc-transaction-delivered-twice.md) | Partly fixed, and a further attempt failed. Lookups by call id are left to try |
-| [history-refused-send-delivered](bugs/history-refused-send-delivered.md) | Partly fixed, and further attempts failed |
-| [remoting-delayed-send-stored-late](bugs/remoting-delayed-send-stored-late.md) | Partly fixed; its file shows why interrupted sends have no fix |
-| [broker-invented-timer-handle-accepted](bugs/broker-invented-timer-handle-accepted.md) | Partly fixed, and a further attempt failed |
+| [grpc-transaction-delivered-twice](bugs/grpc-transaction-delivered-twice.md) | A duplicate after a lost acknowledgement; no fix exists for Node.js, and for other clients it is a trade-off |
+| [remoting-delayed-send-stored-late](bugs/remoting-delayed-send-stored-late.md) | Its file has the proof for interrupted sends, and for those with under 0.1 s left. One run with default settings met it; the cause there is inferred |
 | [broker-slow-consumers-delay-other-timers](bugs/broker-slow-consumers-delay-other-timers.md) | Partly fixed; no attempt at the rest |
-| [core-btrfs-start-fails-after-reserve](bugs/core-btrfs-start-fails-after-reserve.md) | Partly fixed; no attempt at the rest |
+| [core-btrfs-start-fails-after-reserve](bugs/core-btrfs-start-fails-after-reserve.md) | The start waits for space. No expected-failure test |
 | [security-peer-handshakes-slow-replica](bugs/security-peer-handshakes-slow-replica.md) | Partly fixed; no attempt at the rest |
-| [storage-stale-block-served-as-another-message](bugs/storage-stale-block-served-as-another-message.md) | Partly fixed; no attempt at the rest |
+| [storage-stale-block-served-as-another-message](bugs/storage-stale-block-served-as-another-message.md) | Fixed from format version 4. Older references have no checksum; no expected-failure test |
 | [restore-added-group-acknowledges-lost-sends](bugs/restore-added-group-acknowledges-lost-sends.md) | Partly fixed; no fix exists for a group that reaches no restored node |
 | [grpc-retry-across-move-stored-twice](bugs/grpc-retry-across-move-stored-twice.md) | Open after a failed attempt. Lookups by call id are left to try |
 | [remoting-earlier-reset-undoes-seek](bugs/remoting-earlier-reset-undoes-seek.md) | Partly fixed |
 | [grpc-partly-isolated-node-keeps-simple-consumer](bugs/grpc-partly-isolated-node-keeps-simple-consumer.md) | Open after a failed attempt |
-| [remoting-key-search-omits-messages](bugs/remoting-key-search-omits-messages.md) | Partly fixed |
-| [client-spring-batch-acknowledged-after-rollback](bugs/client-spring-batch-acknowledged-after-rollback.md) | Partly fixed, and a further attempt failed |
+| [remoting-key-search-omits-messages](bugs/remoting-key-search-omits-messages.md) | An incomplete result is marked, but an empty one cannot be. No index of `KEYS`; no expected-failure test |
 | [remoting-dead-letter-add-leaves-queue-blocked](bugs/remoting-dead-letter-add-leaves-queue-blocked.md) | Partly fixed |
 | [remoting-after-native-leaves-gap](bugs/remoting-after-native-leaves-gap.md) | Partly fixed, for push consumers; shares the test of the previous bug. Its case of pull consumers has no test |
 | [restore-predecessor-replay-has-gap](bugs/restore-predecessor-replay-has-gap.md) | Open without an attempt |
 | [grpc-fifo-slow-on-one-key](bugs/grpc-fifo-slow-on-one-key.md) | Open without an attempt |
 | [retry-changes-id-between-client-kinds](bugs/retry-changes-id-between-client-kinds.md) | Open without an attempt |
-| [lag-counts-expired-messages](bugs/lag-counts-expired-messages.md) | Partly fixed: the metric's first scrape is too high |
 | [growth-generations-expire-one-by-one](bugs/growth-generations-expire-one-by-one.md) | Open without an attempt |
+| [inspection-damaged-header-hides-message](bugs/inspection-damaged-header-hides-message.md) | Open without an attempt; a wrong answer |
 
 ## Fixed, with a remaining case
 
@@ -63,18 +91,14 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 
 [broker-copied-start-skips-under-skew](bugs/broker-copied-start-skips-under-skew.md),
 [broker-deleted-topic-keeps-disk-space](bugs/broker-deleted-topic-keeps-disk-space.md),
-[controller-stale-deletion-deletes-new-topic](bugs/controller-stale-deletion-deletes-new-topic.md),
 [growth-interrupted-reset-leaves-gap](bugs/growth-interrupted-reset-leaves-gap.md),
 [growth-latest-start-skips-waiting-message](bugs/growth-latest-start-skips-waiting-message.md),
 [growth-seal-during-reset-leaves-gap](bugs/growth-seal-during-reset-leaves-gap.md),
-[grpc-recalled-keyless-timer-delivered](bugs/grpc-recalled-keyless-timer-delivered.md),
 [mqadmin-reset-after-split-skips-waiting-message](bugs/mqadmin-reset-after-split-skips-waiting-message.md),
 [outside-deleted-topic-retries-reach-new-topic](bugs/outside-deleted-topic-retries-reach-new-topic.md),
 [outside-remoting-broadcast-skips-new-topic](bugs/outside-remoting-broadcast-skips-new-topic.md),
-[raft-manifest-exceeds-frame](bugs/raft-manifest-exceeds-frame.md),
 [remoting-broadcast-claims-other-namespace](bugs/remoting-broadcast-claims-other-namespace.md),
 [remoting-broadcast-skips-after-restore](bugs/remoting-broadcast-skips-after-restore.md),
-[remoting-calls-share-transaction](bugs/remoting-calls-share-transaction.md),
 [remoting-filtered-lite-pull-holds-backlog](bugs/remoting-filtered-lite-pull-holds-backlog.md),
 [remoting-first-route-query-times-out](bugs/remoting-first-route-query-times-out.md),
 [remoting-latest-start-skips-waiting-message](bugs/remoting-latest-start-skips-waiting-message.md),
@@ -87,8 +111,7 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 [remoting-restarted-consumer-cannot-unlock](bugs/remoting-restarted-consumer-cannot-unlock.md),
 [remoting-resumed-consumer-misorders-split-key](bugs/remoting-resumed-consumer-misorders-split-key.md),
 [remoting-seek-omits-acknowledged-ranges](bugs/remoting-seek-omits-acknowledged-ranges.md),
-[restore-stale-group-acknowledges-lost-sends](bugs/restore-stale-group-acknowledges-lost-sends.md),
-[spring-jpa-send-precedes-row-lock](bugs/spring-jpa-send-precedes-row-lock.md).
+[restore-stale-group-acknowledges-lost-sends](bugs/restore-stale-group-acknowledges-lost-sends.md).
 
 ## Older bugs
 
@@ -116,8 +139,7 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 - Not reproduced: U1's lost retries, in six loaded migrations with leader kills. Two of 500 messages that were once missing after a 4.9.8 failover were probably failed sends:
   with checked sends, all 5,846 arrived across 8 kills and pauses, and the first two sends after each pause failed. Recalled timers of reused objects once arrived in plain use; on 45b502ec, none did after 8,741 recalls.
 - Not tried: lateness on saturated machines (U15), and pings of gRPC clients other than Java's and Node.js's.
-- By reading, in the core: a stale `ALTER_TOPIC` may alter a recreated topic; a reset that an outage interrupts may stall healthy groups;
-  and in an idle group, a follower that catches up may exceed `disk-budget`.
+- By reading, in the core: a reset that an outage interrupts may stall healthy groups.
 - By reading, in recovery: `remove-group --await-retention` may wait for another group's retained sealed queue.
   A silent node may slow each controller lookup of a backup, which took 15 s longer than its cut when SYNs were lost. Over 256 concurrent changes of subscriptions may invalidate unrelated fencing tokens.
 - By reading, in the migration: a group with custom settings and `consumeEnable=false` aborts it.
@@ -125,9 +147,8 @@ The first case passes. The bug's file names a further one, mostly by reading, th
   a node that restarts while a group is unreachable retries gRPC FIFO messages as 0.2.0 did; a late check may shorten a retried transaction's immunity;
   a Remoting reset of over 512 queues in one group may omit successors; and a pull at offset -1 without a stored offset starts at 0.
   A tool that resets each queue by `updateConsumeOffset` may skip a message that waits for a split's transaction. Nodes that disagree about an outage may store a keyless half message twice.
-  Above about 13,000 Remoting timers and half messages a second in one group, no retry should be recognized, so such half messages may be stored twice and recalls may miss copies.
-  A retry's query may race with the close of its first connection, and a standing delay may keep raising the baseline of `SendAge`.
-- Seen once: `dead-letter redeliver` failed after a group had moved from push to lite-pull consumers; two nodes that were restored beside a twice-promoted survivor elected no leader;
+  A standing delay may keep raising the baseline of `SendAge`.
+- Seen once: `dead-letter redeliver` failed after a group had moved from push to lite-pull consumers;
   stock retries were stored twice just after an upgrade's completion; Node.js calls to a restarted node timed out on saturated cores; a repeatedly reset Remoting consumer was 15 s late;
   a migration reported 209 misorders, probably of its harness; and a snapshot's sender logged [a misleading warning](snapshot-sender-loses-checkpoint.md).
 - Seen once on saturated cores, with four groups: a recalled Remoting timer arrived during a one-way partition, perhaps as the known case of a lost acknowledgement; an orderly consumer was 57 s late after a cold start;
@@ -140,14 +161,14 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 
 ## Checks that are missing
 
-[final-check.md](final-check.md) has the results of the last commit.
+[final-check.md](final-check.md) has the results of 0.3.0, which the first list below refers to.
 
 - No client history of the final code has growth or overload, and none ran on an idle machine. Rolling upgrades ran only at 4,000 messages/s on one group.
 - No independent tester has run the last fixes: 14da476d, 02cf27f2, 3f1fc800, ee968fc3, the shared limit on timers' history, and the database guard's shared deadline. Several fixes before them had caused new bugs.
 - Testers only read 69ef8c46, 8b0d2398, e89a70ce, e36ef8f7, e7c0b493, b341d8ef, 471a9d27 and the snapshot manifests in parts. None has run the fixes of the migration, of a follower's pause, or of a dropped message's surplus.
 - The scripts of the bugs that were found after the first 147 are not kept, and only their tests remain. Most of those written for bacf884c were never run on their fixes.
 - These cases of the README's known issues have no test that is expected to fail: a start at a timestamp around a split's transaction; a pull consumer that follows a native one; a pull consumer's seek
-  to its group's offset after a reset; JPA with a manager that is no bean; and the lateness on saturated cores.
+  to its group's offset after a reset; and the lateness on saturated cores.
 - Most tests of Remoting offsets ran without their fixes only in their first form, and two of those passed there. `AclTest`'s two quota tests have no recorded run without theirs.
 - `MigrationTest`, which is outside CI, reports late timers on four cores, as it did before the fixes.
 - [test-changes.md](test-changes.md) has a second reading of every changed test, and names those that became narrower.
@@ -156,7 +177,28 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 
 ## Fixed
 
-[alerts-election-burst-not-counted](bugs/alerts-election-burst-not-counted.md),
+In 0.4.0: [history-recalled-timer-delivered](bugs/history-recalled-timer-delivered.md),
+[security-trial-restore-drops-authentication](bugs/security-trial-restore-drops-authentication.md),
+[remoting-recalled-forwarded-timer-delivered](bugs/remoting-recalled-forwarded-timer-delivered.md),
+[remoting-recall-times-out-beside-burst](bugs/remoting-recall-times-out-beside-burst.md),
+[history-refused-send-delivered](bugs/history-refused-send-delivered.md),
+[broker-invented-timer-handle-accepted](bugs/broker-invented-timer-handle-accepted.md),
+[client-spring-batch-acknowledged-after-rollback](bugs/client-spring-batch-acknowledged-after-rollback.md),
+[lag-counts-expired-messages](bugs/lag-counts-expired-messages.md),
+[controller-stale-deletion-deletes-new-topic](bugs/controller-stale-deletion-deletes-new-topic.md),
+[grpc-recalled-keyless-timer-delivered](bugs/grpc-recalled-keyless-timer-delivered.md),
+[raft-manifest-exceeds-frame](bugs/raft-manifest-exceeds-frame.md),
+[remoting-calls-share-transaction](bugs/remoting-calls-share-transaction.md),
+[spring-jpa-send-precedes-row-lock](bugs/spring-jpa-send-precedes-row-lock.md),
+[retention-busy-topic-erases-other-history](bugs/retention-busy-topic-erases-other-history.md),
+[retention-padding-expires-history](bugs/retention-padding-expires-history.md),
+[config-default-disk-budgets-exceed-file-system](bugs/config-default-disk-budgets-exceed-file-system.md),
+[config-default-witness-shares-data-volume](bugs/config-default-witness-shares-data-volume.md),
+[security-client-keeps-retired-secret](bugs/security-client-keeps-retired-secret.md),
+[raft-idle-catch-up-exceeds-disk-budget](bugs/raft-idle-catch-up-exceeds-disk-budget.md),
+[client-topic-change-fails-after-later-change](bugs/client-topic-change-fails-after-later-change.md).
+
+In 0.3.0: [alerts-election-burst-not-counted](bugs/alerts-election-burst-not-counted.md),
 [alerts-lost-group-raises-no-critical-alert](bugs/alerts-lost-group-raises-no-critical-alert.md),
 [backup-accepts-misplaced-index-block](bugs/backup-accepts-misplaced-index-block.md),
 [backup-deletes-other-clusters-backup](bugs/backup-deletes-other-clusters-backup.md),

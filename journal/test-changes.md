@@ -426,3 +426,10 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | `ScheduleCrashTest` | As strict, but it runs only versions 1 and 2, so it checks no timer's checksum or 64-bit key hash after a crash |
 | Several JVMs for a module | The assertions are unchanged. `@Isolated` now holds only within one JVM, so such tests share the processors |
 | Nodes without the optimizing compiler | Less coverage of races that only its reordering exposes. `integration-tests` keeps that compiler |
+
+## 0.4.0, without a second reader yet
+
+| Test | Change |
+|---|---|
+| `PartialRestoreTest#moveControllerAfterBackup` | The backup now has one message. The controller rightly removed the restored, empty, draining group about 2 s later, and the last check raced with that. With a pause of 8 s before that check, the old setup failed and the new one passed |
+| `CodecPropertyTest` | Three more messages may end early. `TopicConfig` and `TopicMetadata` are compared without `minRetentionMs`, which their enclosing messages encode |
