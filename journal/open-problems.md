@@ -19,7 +19,15 @@ git merge -s ours "$keep"    # after this, merges in both directions work as usu
 git merge main
 ```
 
-The full suite has never run on the branch.
+The full suite has never run on the branch, and nothing there is timed. Its last growth sweep passed 58 of 60 seeds. In order:
+
+1. Convert stored seals. The design and a fixture with three generations exist; the conversion does not.
+2. Losses and wrong answers: a broadcast lite-pull consumer can skip a child's messages; growth seed 17 delivered a recalled timer (one cause is fixed here); a Remoting consumer may skip an addressed redelivery;
+   Remoting's lookup by id does not follow a move; a group that is added after a topic's deletion lacks that name's offset base.
+3. Failures at the last runs: `findMessages` during a move, `storage verify` in growth seed 44, `FieldParityTest`, `CodecPropertyTest`, `SelfAssignmentTest`, and seed 353 of `MoveFaultTest`.
+4. Never run: `GrowthCommandTest`, 0.3.0's clients against a move, and T20. The checker does not detect overlapping calls of a key.
+5. No replaced test has had a second reader. The limit on a metadata delta for 333 groups rose from 1 KB to 192 KB, and a fault of `broker-election-restarts-silent-lease` was moved by 200 ms so that it still fails.
+6. Design limits to reconsider: a freeze defers all sends of the source group, and a Remoting queue keeps the broker name of the group that created it.
 
 ## Not started
 
@@ -36,7 +44,9 @@ The full suite has never run on the branch.
 - `message get`, `message find` and `timer list` fail with `STORAGE_FAILURE` at a damaged record, and try no other replica.
 - `ScheduleCrashTest` runs only format versions 1 and 2. `StateDigest` compares the section `deletion-pass`, which it lists as local. Some checks of versions below 3 remain, because the simulator writes old data with them.
 - [Independent runs](stock-send-check.md) of stock sends covered Remoting 5.5.1 only: not gRPC, batches, growth or a full `send_attempts` share.
-- Not run on this tree: the 147 reproducers, `check-back-storm`, `timer-burst`, thousands of seeds, and a second reading of the changes to `CodecPropertyTest`, `PartialRestoreTest` and `SendHistoryTest`.
+- Run once on 846cabda: `.ci/run` (4,712 passed, 46 skipped), `demo`, 30 s of `flash-sale` at 29,200/s without a violation or a failed send, and 400 new seeds without growth, which passed.
+  Of 15 reproducers, 13 passed. The harness of `storage-stale-block-served-as-another-message` failed as on 0.3.0, and that of `storage-compacted-read-error-never-repaired` lacked a file or program.
+- Not run on this tree: the other 132 reproducers, `check-back-storm`, `timer-burst`, further growth seeds, and a second reading of the changes to `CodecPropertyTest`, `PartialRestoreTest` and `SendHistoryTest`.
 
 ## Open bugs
 
