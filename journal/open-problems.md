@@ -22,10 +22,11 @@ git merge main
 The full suite has never run on the branch, and nothing there is timed. Its last growth sweep passed 58 of 60 seeds. In order:
 
 1. Convert stored seals. The design and a fixture with three generations exist; the conversion does not.
-2. Losses and wrong answers: a broadcast lite-pull consumer can skip a child's messages; growth seed 17 delivered a recalled timer (one cause is fixed here); a Remoting consumer may skip an addressed redelivery;
+2. Losses and wrong answers: a broadcast lite-pull consumer can skip a child's messages; growth seed 17 delivered a recalled timer, but passes since the fix of untracked recalls; a Remoting consumer may skip an addressed redelivery;
    Remoting's lookup by id does not follow a move; a group that is added after a topic's deletion lacks that name's offset base.
-3. Failures at the last runs: `findMessages` during a move, `storage verify` in growth seed 44, `FieldParityTest`, `CodecPropertyTest`, `SelfAssignmentTest`, and seed 353 of `MoveFaultTest`.
-4. Never run: `GrowthCommandTest`, 0.3.0's clients against a move, and T20. The checker does not detect overlapping calls of a key.
+3. Failures at the last runs: `findMessages` during a move, `storage verify` in growth seed 44, `FieldParityTest`, `SelfAssignmentTest`, and seed 353 of `MoveFaultTest`.
+   Growth seed 5 stalls, probably because nothing resolves a sibling's offsets in a split dead-letter queue. A change to `MessageCounter` and `DeadLetterBacklog` failed its own test, and is not committed.
+4. Never run: an independent test on real processes, `GrowthCommandTest`, 0.3.0's clients against a move, and T20. The checker does not detect overlapping calls of a key.
 5. No replaced test has had a second reader. The limit on a metadata delta for 333 groups rose from 1 KB to 192 KB, and a fault of `broker-election-restarts-silent-lease` was moved by 200 ms so that it still fails.
 6. Design limits to reconsider: a freeze defers all sends of the source group, and a Remoting queue keeps the broker name of the group that created it.
 
