@@ -29,6 +29,7 @@ The full suite has never run on the branch, and nothing there is timed. Its last
 4. Never run: an independent test on real processes, `GrowthCommandTest`, 0.3.0's clients against a move, and T20. The checker does not detect overlapping calls of a key.
 5. No replaced test has had a second reader. The limit on a metadata delta for 333 groups rose from 1 KB to 192 KB, and a fault of `broker-election-restarts-silent-lease` was moved by 200 ms so that it still fails.
 6. Design limits to reconsider: a freeze defers all sends of the source group, and a Remoting queue keeps the broker name of the group that created it.
+7. `HandlerPoolTest#batchThatSwallowsTheInterrupt…` timed out once there and passed alone. Its cause is unknown.
 
 ## Not started
 
@@ -48,6 +49,7 @@ The full suite has never run on the branch, and nothing there is timed. Its last
 - Run once on 846cabda: `.ci/run` (4,712 passed, 46 skipped), `demo`, 30 s of `flash-sale` at 29,200/s without a violation or a failed send, and 400 new seeds without growth, which passed.
   Of 15 reproducers, 13 passed. The harness of `storage-stale-block-served-as-another-message` failed as on 0.3.0, and that of `storage-compacted-read-error-never-repaired` lacked a file or program.
 - Not run on this tree: the other 132 reproducers, `check-back-storm`, `timer-burst`, further growth seeds, and a second reading of the changes to `CodecPropertyTest`, `PartialRestoreTest` and `SendHistoryTest`.
+- Due: an independent run of the Spring fixes and of 846cabda, and four more passes of `.ci/run` in a row. The second reading in [test-changes.md](test-changes.md) was brief, and ran no test.
 
 ## Open bugs
 
