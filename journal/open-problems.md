@@ -49,7 +49,7 @@ The full suite has never run on the branch, and nothing there is timed. Its last
 - Run once on 846cabda: `.ci/run` (4,712 passed, 46 skipped), `demo`, 30 s of `flash-sale` at 29,200/s without a violation or a failed send, and 400 new seeds without growth, which passed.
   Of 15 reproducers, 13 passed. The harness of `storage-stale-block-served-as-another-message` failed as on 0.3.0, and that of `storage-compacted-read-error-never-repaired` lacked a file or program.
 - Not run on this tree: the other 132 reproducers, `check-back-storm`, `timer-burst`, further growth seeds, and a second reading of the changes to `CodecPropertyTest`, `PartialRestoreTest` and `SendHistoryTest`.
-- Due: an independent run of the Spring fixes and of 846cabda, and four more passes of `.ci/run` in a row. The second reading in [test-changes.md](test-changes.md) was brief, and ran no test.
+- Due: an independent run of the Spring fixes and of 846cabda, and four more passes of `.ci/run` in a row. The second reading in [test-changes.md](test-changes.md) was brief, and ran no test. It does not name `ResetFaultScenarioTest`, `SplitResetScenarioTest` or `SendAttemptTest`, which lost lines.
 
 ## Open bugs
 
