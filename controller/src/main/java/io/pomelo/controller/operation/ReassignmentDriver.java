@@ -159,8 +159,7 @@ public final class ReassignmentDriver {
     if (advanceMoves(metadata)) {
       return;
     }
-    boolean mayChangeLayout =
-        !isGatedStepInFlight && gate.isEmpty() && !isRetryDelayed(ALL_SHARDS);
+    boolean mayChangeLayout = !isGatedStepInFlight && gate.isEmpty() && !isRetryDelayed(ALL_SHARDS);
     boolean isIdle = metadata.getShards().moves().isEmpty();
     boolean needsPlan = catalog.getShards().needsPlan(metadata);
     advanceSurvey(metadata, needsPlan && mayChangeLayout && isIdle && findSealedTopic() == null);
