@@ -287,7 +287,7 @@ Seeds 1 and 3 ran on drafts that also damaged metadata files. With such a draft,
 | Timer handles with one altered digit; lags after expiry | Refused by the handle's checksum; 0 |
 | The command line of 0.3.0 at version 4 | `health` works during early expiry. `backup` fails and names the format version |
 | `demo`, a default local cluster, and `cluster init` with three nodes on each host | Healthy, with a warning about the witness; 26.66% each |
-| A log block overwritten with another record of equal size, in a running leader | No wrong body. `message get` [answered "not found"](bugs/inspection-damaged-header-hides-message.md), which is open |
+| A log block overwritten with another record of equal size, in a running leader | No wrong body. `message get` [answered "not found"](bugs/inspection-damaged-header-hides-message.md), which is now fixed |
 | Eight clients that change the same and different topics | [A successful change was reported as failed](bugs/client-topic-change-fails-after-later-change.md), which is fixed |
 
 `DiskSpaceTest` and `ConcurrentTopicChangeTest` keep two of these scenarios. **Not checked:** stock clients or several groups during an upgrade, a full file system, and a stale record of

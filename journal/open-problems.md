@@ -96,7 +96,6 @@ Each has a test that is expected to fail, unless its row says otherwise.
 | [grpc-fifo-slow-on-one-key](bugs/grpc-fifo-slow-on-one-key.md) | Open without an attempt |
 | [retry-changes-id-between-client-kinds](bugs/retry-changes-id-between-client-kinds.md) | Open without an attempt |
 | [growth-generations-expire-one-by-one](bugs/growth-generations-expire-one-by-one.md) | Open without an attempt |
-| [inspection-damaged-header-hides-message](bugs/inspection-damaged-header-hides-message.md) | Open without an attempt; a wrong answer |
 
 ## Fixed, with a remaining case
 

@@ -80,7 +80,7 @@ final class MessageLookup {
       reason = "position " + locate.position() + " is outside the log";
       tryNextPosition();
     } else {
-      context.recordReader().readHeader(position, new Candidate(position));
+      context.recordReader().readVerifiedHeader(position, new Candidate(position));
     }
   }
 

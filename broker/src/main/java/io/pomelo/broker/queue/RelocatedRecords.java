@@ -144,14 +144,21 @@ public final class RelocatedRecords implements BrokerComponent {
 
       @Override
       public void readHeader(long position, ReadCallback callback) {
+        stored.readHeader(position, relocateHeader(position, callback));
+      }
+
+      @Override
+      public void readVerifiedHeader(long position, ReadCallback callback) {
+        stored.readVerifiedHeader(position, relocateHeader(position, callback));
+      }
+
+      private ReadCallback relocateHeader(long position, ReadCallback callback) {
         Relocation relocation = findRelocation(position);
-        stored.readHeader(
-            position,
-            relocation == null
-                ? callback
-                : editContent(
-                    callback,
-                    header -> MessageRecord.setHeaderQueueId(header, 0, relocation.queueId())));
+        return relocation == null
+            ? callback
+            : editContent(
+                callback,
+                header -> MessageRecord.setHeaderQueueId(header, 0, relocation.queueId()));
       }
 
       @Override

@@ -7,7 +7,6 @@ import io.pomelo.broker.Broker;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.consumer.TestEntry;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
@@ -78,7 +77,6 @@ class StaleRecordTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "inspection-damaged-header-hides-message", message = "MESSAGE_NOT_FOUND")
   void zeroedHeaderIsNotReportedAsAMissingMessage() throws IOException {
     long recordId = fixture.brokers.producer.send(TestMessage.of(fixture.orders, "k", "located"));
     long position = fixture.brokers.getBroker().getRecordIds().toPosition(recordId);
@@ -101,6 +99,8 @@ class StaleRecordTest {
     }
 
     assertThat(locateMessage(recordId)).isIn(ErrorCode.NONE, ErrorCode.STORAGE_FAILURE);
+    fixture.group.runFor(5_000);
+    assertThat(locateMessage(recordId)).as("after the repair").isEqualTo(ErrorCode.NONE);
   }
 
   private ErrorCode locateMessage(long recordId) {

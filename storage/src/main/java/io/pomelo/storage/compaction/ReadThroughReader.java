@@ -78,8 +78,21 @@ final class ReadThroughReader implements RecordReader {
   }
 
   @Override
+  public void readVerifiedHeader(long position, ReadCallback callback) {
+    if (findFile(position) == null) {
+      log.readVerifiedHeader(position, callback);
+    } else {
+      readHeader(position, callback);
+    }
+  }
+
+  private @Nullable CompactedFile findFile(long position) {
+    return position < store.getBoundary() ? store.findFile(position) : null;
+  }
+
+  @Override
   public void readHeader(long position, ReadCallback callback) {
-    CompactedFile file = position < store.getBoundary() ? store.findFile(position) : null;
+    CompactedFile file = findFile(position);
     if (file == null) {
       log.readHeader(position, callback);
       return;

@@ -1,6 +1,8 @@
 package io.pomelo.storage.log;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.FileHandle;
@@ -46,6 +48,29 @@ record EntryVerifier(SegmentFiles files, ByteBufAllocator allocator) {
   /** Returns null if an intact entry of {@code term} starts at {@code position}. */
   @Nullable DamagedEntry findDamage(long position, long term) {
     return scanEntries(position, position + Blocks.SIZE, term).damage();
+  }
+
+  /**
+   * Searches backward, as far as the block at {@code minPosition}, for the entry that contains
+   * {@code position}. A body may imitate a header, so a damaged candidate does not end the search.
+   *
+   * @throws CorruptionException unless an intact entry of {@code term} contains {@code position}
+   */
+  void verifyEnclosingEntry(long position, long minPosition, long term) throws IOException {
+    ByteBuf header = Unpooled.buffer(LogEntry.HEADER_SIZE);
+    try (SegmentCursor cursor = new SegmentCursor(files)) {
+      for (long start = position - position % Blocks.SIZE;
+          start >= minPosition;
+          start -= Blocks.SIZE) {
+        cursor.readBytes(start, LogEntry.HEADER_SIZE, LogEntry.HEADER_SIZE, header.clear());
+        if (LogEntry.hasValidHeader(header, 0)
+            && start + Blocks.alignUp(LogEntry.getSize(header, 0)) > position
+            && findDamage(start, term) == null) {
+          return;
+        }
+      }
+    }
+    throw files.newCorruptionException(position, "no intact entry contains the position");
   }
 
   /**

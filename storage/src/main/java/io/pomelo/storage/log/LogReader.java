@@ -111,15 +111,33 @@ final class LogReader implements RecordReader {
 
   @Override
   public void readHeader(long position, ReadCallback callback) {
+    readHeaderAfter(_ -> {}, position, position, callback);
+  }
+
+  @Override
+  public void readVerifiedHeader(long position, ReadCallback callback) {
+    long minPosition = Math.max(index.getStart().endPosition(), position - LogEntry.MAX_SIZE);
+    long term = index.findNextPoint(position).term();
+    readHeaderAfter(
+        _ -> new EntryVerifier(files, allocator).verifyEnclosingEntry(position, minPosition, term),
+        minPosition,
+        position,
+        callback);
+  }
+
+  /** Runs {@code check}, which may read from {@code minPosition} on, before a read from disk. */
+  private void readHeaderAfter(
+      DiskRead check, long minPosition, long position, ReadCallback callback) {
     int size = MessageRecord.HEADER_SIZE;
     ByteBuf header = allocator.directBuffer(size);
     if (cache.copyBytes(position, size, header)) {
       executors.replica().execute(() -> callback.onRead(header));
       return;
     }
-    new PendingRead(position, position + size, header, callback)
+    new PendingRead(Math.min(minPosition, position), position + size, header, callback)
         .start(
             target -> {
+              check.readInto(target);
               try (SegmentCursor cursor = new SegmentCursor(files)) {
                 cursor.readBytes(position, size, size, target);
               }

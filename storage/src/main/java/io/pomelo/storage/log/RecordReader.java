@@ -40,6 +40,14 @@ public interface RecordReader {
   void readHeader(long position, ReadCallback callback);
 
   /**
+   * Like {@link #readHeader}, but damage around {@code position} fails the read and starts a
+   * repair. That costs a read of the whole log entry. A reader with a log must override it.
+   */
+  default void readVerifiedHeader(long position, ReadCallback callback) {
+    readHeader(position, callback);
+  }
+
+  /**
    * Loads the records into the page cache for a later {@link #readRecords}, then runs {@code
    * onComplete} on the replica thread. Failures are left for that read to report.
    */

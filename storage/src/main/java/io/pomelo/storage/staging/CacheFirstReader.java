@@ -85,6 +85,11 @@ final class CacheFirstReader implements RecordReader {
   }
 
   @Override
+  public void readVerifiedHeader(long position, ReadCallback callback) {
+    log.readVerifiedHeader(position, callback);
+  }
+
+  @Override
   public void prefetchRecords(long[] positions, int[] sizes, int count, Runnable onComplete) {
     log.prefetchRecords(positions, sizes, count, onComplete);
   }

@@ -91,6 +91,7 @@ public final class AttemptHistory implements BrokerComponent {
             ErrorCode.ATTEMPT_WITHDRAWN,
             new ReportHandler());
     restoreState(checkpoint);
+    queues.addDeletionListener(this::removeTopic);
     context
         .memory()
         .registerRecount(
@@ -117,6 +118,11 @@ public final class AttemptHistory implements BrokerComponent {
     dispatcher.deferWhileFrozen(FrameType.RECALL_ATTEMPTS);
     dispatcher.registerCommandHandler(CommandType.REPORT_ATTEMPTS, this::applyReports);
     dispatcher.registerCommandHandler(CommandType.RECALL_ATTEMPTS, this::applyRecalls);
+  }
+
+  private void removeTopic(TopicMetadata topic) {
+    timers.removeTimers(routingKey -> RoutingKey.getTopicId(routingKey) == topic.topicId());
+    fences.evictFences(topic.topicId(), context.dispatcher().getCommandTimestampMs());
   }
 
   public AttemptMoves getMoves() {

@@ -84,6 +84,17 @@ final class RecallFences {
     }
   }
 
+  /** A late attempt may still reach a new topic of the same name, so the marks remain. */
+  void evictFences(int topicId, long timestampMs) {
+    for (Fence fence : List.copyOf(fencesByFingerprint.values())) {
+      if (fence.topicId() == topicId) {
+        fencesByFingerprint.remove(fence.attempt().identity().fingerprint());
+        markEvicted(evictions, fence, timestampMs);
+        memory.addBytes(MemoryUse.SEND_ATTEMPTS, -FENCE_BYTES);
+      }
+    }
+  }
+
   long computeBytes() {
     return (long) FENCE_BYTES * fencesByFingerprint.size();
   }

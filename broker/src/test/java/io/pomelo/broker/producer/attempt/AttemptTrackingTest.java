@@ -153,6 +153,16 @@ class AttemptTrackingTest {
   }
 
   @Test
+  void deletedTopicKeepsNoAttemptsOrFences() {
+    storeTimer(identify(1, 1));
+    recallAttempt(identify(2, 1));
+
+    fixture.deleteTopic("orders");
+
+    assertThat(fixture.getBroker().getMemory().getUsedBytes(MemoryUse.SEND_ATTEMPTS)).isZero();
+  }
+
+  @Test
   void attemptThatAnEvictedFenceMayCoverNeedsAProbe() {
     long limitBytes = fixture.getBroker().getMemory().getLimitBytes(MemoryUse.SEND_ATTEMPTS);
     recallAttempt(identify(1, 2));
