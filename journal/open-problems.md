@@ -64,7 +64,6 @@ Each has a test that is expected to fail, unless its row says otherwise.
 | [growth-commit-order-waits-after-split](bugs/growth-commit-order-waits-after-split.md) | Fixed for splits; open after a failed attempt for moves |
 | [growth-timer-overlaps-key-across-seal](bugs/growth-timer-overlaps-key-across-seal.md) | Partly fixed, and a further attempt failed |
 | [core-redelivery-overlaps-key-in-drop-topic](bugs/core-redelivery-overlaps-key-in-drop-topic.md) | Partly fixed, and a further attempt failed |
-| [recovery-promotion-drops-added-group](bugs/recovery-promotion-drops-added-group.md) | No longer silent. Delivering what such a group acknowledged needs `cluster adopt-group` |
 | [growth-open-transaction-exhausts-quota](bugs/growth-open-transaction-exhausts-quota.md) | Partly fixed |
 | [remoting-open-transaction-blocks-other-keys](bugs/remoting-open-transaction-blocks-other-keys.md) | Partly fixed; its file shows why the rest has no fix |
 | [remoting-timers-wait-for-route-query](bugs/remoting-timers-wait-for-route-query.md) | Partly fixed |

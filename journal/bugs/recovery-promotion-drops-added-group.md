@@ -13,7 +13,6 @@
 - **Third case:** With `--server`, nothing that the command can read knows such a group. Only the operator does, so the command now needs all group ids in `--expect-groups`, and refuses a
   difference; `--force` does not skip that. The same test covers it.
 - **Elsewhere:** A restore marked the groups that its backup lacks as removed, without a word. It now refuses unless `--abandon-groups` names them (`PartialRestoreTest#groupThatTheBackupLacksStopsServing`).
-- **Open:** A group that the operator has given up keeps its files and
-  [refuses clients](restore-added-group-acknowledges-lost-sends.md), but no command adds it again. `TopologyRecoveryTest#groupThatWasDownDuringThePromotionRejoins` shows that, and is
-  expected to fail. A later merge was not tried: the controller may have reused the group's topic and queue ids.
+- **Fourth case:** A group that the operator has given up keeps its files and [refuses clients](restore-added-group-acknowledges-lost-sends.md).
+  [`cluster adopt-group`](../group-adoption.md) delivers its messages (`GroupAdoptionTest`).
 - **Cost:** Each command asks every node for its plan, and waits up to 2 s for silent ones in each round.

@@ -25,6 +25,7 @@ import io.pomelo.broker.move.MoveService;
 import io.pomelo.broker.producer.ProducerService;
 import io.pomelo.broker.producer.SessionTable;
 import io.pomelo.broker.producer.attempt.AttemptHistory;
+import io.pomelo.broker.queue.GroupExclusion;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.queue.RelocatedRecords;
 import io.pomelo.broker.retention.compaction.CompactionService;
@@ -351,6 +352,10 @@ public final class Broker implements StateMachine, RequestHandler {
   /** Handles a request. Its body must have passed {@code ProduceBatch.validateFrame}. */
   @Override
   public void handleRequest(Request request, ByteBuf body) {
+    if (queues.getExclusion().isExcluded() && GroupExclusion.isAdoptionRead(request.type())) {
+      dispatcher.handleRequest(request, body);
+      return;
+    }
     queues.getExclusion().checkNotExcluded();
     // A restored controller may have to copy this group's metadata before it can confirm it, and
     // another restored group may wait for the outcome of a move.

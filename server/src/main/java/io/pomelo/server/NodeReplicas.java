@@ -2,6 +2,7 @@ package io.pomelo.server;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.Broker;
+import io.pomelo.broker.queue.GroupExclusion;
 import io.pomelo.controller.Controller;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
@@ -201,7 +202,7 @@ public final class NodeReplicas {
    * leader that has just started serves only metadata until it has checked that.
    */
   void checkClusterMembership(FrameType type) {
-    if (exclusionProbe.isExcluded()) {
+    if (exclusionProbe.isExcluded() && !GroupExclusion.isAdoptionRead(type)) {
       throw getBroker().getQueues().getExclusion().createRefusal();
     }
     if (type == FrameType.PRODUCE

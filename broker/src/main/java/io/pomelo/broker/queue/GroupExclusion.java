@@ -8,18 +8,32 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.ExcludedGroupDescription;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Whether a restored controller continues without this group. Such a group keeps its messages and
- * refuses all requests, because no consumer of the cluster would get what it acknowledges.
+ * refuses all requests but the reads of an adoption, because no consumer of the cluster would get
+ * what it acknowledges.
  */
 public final class GroupExclusion implements BrokerComponent {
   private static final String SECTION = "group-exclusion";
+
+  private static final Set<FrameType> ADOPTION_READS =
+      EnumSet.of(
+          FrameType.DESCRIBE_EXCLUDED_GROUP,
+          FrameType.LIST_SUBSCRIPTIONS,
+          FrameType.DESCRIBE_QUEUES,
+          FrameType.FIND_MESSAGES);
 
   private final BrokerContext context;
   private boolean isCommitted;
@@ -27,9 +41,32 @@ public final class GroupExclusion implements BrokerComponent {
   /** Precedes the commit on the leader, and is the only state below format version 3. */
   private boolean isKnownToLeader;
 
-  GroupExclusion(BrokerContext context, Checkpoint checkpoint) {
+  GroupExclusion(BrokerContext context, Checkpoint checkpoint, Supplier<ClusterMetadata> metadata) {
     this.context = context;
     isCommitted = checkpoint.getSection(SECTION) != null;
+    context
+        .dispatcher()
+        .registerLeaderHandler(
+            FrameType.DESCRIBE_EXCLUDED_GROUP,
+            _ -> Encodable.EMPTY,
+            (request, _) -> request.sendResponse(describeGroup(metadata.get())));
+  }
+
+  /** Returns whether an excluded group answers {@code type}. */
+  public static boolean isAdoptionRead(FrameType type) {
+    return ADOPTION_READS.contains(type);
+  }
+
+  private ExcludedGroupDescription describeGroup(ClusterMetadata metadata) {
+    int groupId = context.groupId();
+    if (!isExcluded()) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT, "group " + groupId + " is part of its cluster");
+    }
+    return new ExcludedGroupDescription(
+        metadata.getClusterId(),
+        groupId,
+        metadata.streamTopics().filter(topic -> !topic.listRanges(groupId).isEmpty()).toList());
   }
 
   public boolean isExcluded() {
@@ -80,7 +117,8 @@ public final class GroupExclusion implements BrokerComponent {
       issues.add(
           new HealthIssue(
               HealthCause.DATA_LOST,
-              "The node refuses clients, and its messages are not delivered: " + describeCause()));
+              "The node refuses clients, and its messages are delivered only by 'pomelo cluster adopt-group': "
+                  + describeCause()));
     }
   }
 

@@ -138,7 +138,7 @@ public final class QueueTable implements BrokerComponent {
     ancestries = new QueueAncestries(checkpoint);
     context.recordIds().addRestoreListener(this::beginOffsetEpoch);
     seals = new QueueSeals(indexStore);
-    exclusion = new GroupExclusion(context, checkpoint);
+    exclusion = new GroupExclusion(context, checkpoint, this::getMetadata);
     confirmation = new MetadataConfirmation(context, checkpoint, this::getMetadata);
     context
         .memory()

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       ClusterReplaceNodeCommand.class,
       ClusterPromoteSurvivorCommand.class,
       ClusterAbandonGroupsCommand.class,
+      ClusterAdoptGroupCommand.class,
       ClusterBackupCommand.class,
       ClusterVerifyBackupCommand.class,
       ClusterRestoreCommand.class,

@@ -139,6 +139,7 @@ public final class RequestAuthorizer {
           REBALANCE,
           SET_GROUP_STATUS,
           ABANDON_GROUPS,
+          DESCRIBE_EXCLUDED_GROUP,
           LIST_PREVIOUS_LOGINS,
           LIST_CREDENTIALS ->
           () -> principal.checkPermission(ADMIN);

@@ -7,13 +7,11 @@ import io.pomelo.client.Consumer;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.node.BootstrapPlan;
-import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeVersion;
@@ -24,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
@@ -101,39 +98,6 @@ class TopologyRecoveryTest {
       }
       InProcessCluster.awaitAssertion(() -> assertThat(receivedKeys).hasSize(100));
     }
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "recovery-promotion-drops-added-group",
-      message = "groups after the return")
-  void groupThatWasDownDuringThePromotionRejoins() throws IOException {
-    cluster.startCluster(1);
-    cluster.stopNode(2);
-    addGroup();
-    ConcurrentTasks.runForEach(List.of(3, 4, 5), cluster::stopNode);
-    cluster.eraseNodes(0, 1);
-    cluster.startNode(2);
-    InProcessCluster.awaitAssertion(
-        () ->
-            SurvivorPromotion.preparePromotion(
-                    cluster.fetchView(2), List.of(0, ClusterView.CONTROLLER), List.of())
-                .promoteSurvivors(InProcessCluster.TIMEOUT));
-    awaitRestoredMetadata(2);
-
-    ConcurrentTasks.runForEach(List.of(3, 4, 5), cluster::startNode);
-
-    Callable<Boolean> isExcluded =
-        () ->
-            cluster.getNode(3).client.fetchHealth().issues().stream()
-                .anyMatch(issue -> issue.cause() == HealthCause.DATA_LOST);
-    Callable<Boolean> hasRejoined =
-        () -> cluster.getNode(2).fetchMetadata().getGroups().size() == 2;
-    Awaitility.await()
-        .atMost(InProcessCluster.TIMEOUT)
-        .ignoreExceptions()
-        .until(() -> isExcluded.call() || hasRejoined.call());
-    assertThat(awaitRestoredMetadata(2).getGroups()).as("groups after the return").hasSize(2);
   }
 
   @Test

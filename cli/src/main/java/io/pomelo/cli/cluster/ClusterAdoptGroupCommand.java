@@ -1,0 +1,101 @@
+package io.pomelo.cli.cluster;
+
+import io.pomelo.cli.common.ForceOption;
+import io.pomelo.cli.common.OutputOption;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.server.admin.GroupAdoption;
+import io.pomelo.server.config.HostPort;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "adopt-group",
+    description = {
+      "Deliver what a broker group acknowledged before a restore or a promotion gave it up.",
+      "Its backlog and timers are sent to the cluster with new ids, after the messages that their keys have there."
+    })
+final class ClusterAdoptGroupCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "GROUP_ID")
+  private int groupId;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      required = true,
+      description = "The client addresses of the group's nodes.")
+  private List<String> nodes = new ArrayList<>();
+
+  @Option(
+      names = "--dry-run",
+      description = "List the group's open transactions, and send nothing.")
+  private boolean isDryRun;
+
+  @Option(
+      names = "--commit",
+      paramLabel = "TRANSACTION_ID",
+      split = ",",
+      description = "The open transactions that the application has committed.")
+  private Set<String> committedIds = new HashSet<>();
+
+  @Option(
+      names = "--rollback",
+      paramLabel = "TRANSACTION_ID",
+      split = ",",
+      description = "All other open transactions.")
+  private Set<String> rolledBackIds = new HashSet<>();
+
+  @Option(
+      names = "--timer-handles",
+      paramLabel = "FILE",
+      description = "Gets a line with each timer's old and new handle. Default: ${DEFAULT-VALUE}.")
+  private Path handleFile = Path.of("adopted-timers.tsv");
+
+  @Mixin private final ClusterSelector cluster = new ClusterSelector();
+  @Mixin private final OutputOption output = new OutputOption();
+  @Mixin private final ForceOption force = new ForceOption();
+
+  @Override
+  public Integer call() throws IOException {
+    List<HostPort> addresses =
+        nodes.stream().map(text -> cluster.parseAddress("--nodes", text)).toList();
+    try (PomeloClient client = cluster.openClient();
+        GroupAdoption adoption =
+            GroupAdoption.prepareAdoption(cluster.createConnector(), addresses, groupId, client)) {
+      if (isDryRun) {
+        output.printRows("transactions", adoption.listTransactions());
+        return ExitCode.OK;
+      }
+      adoption.checkDecisions(committedIds, rolledBackIds);
+      force.requireConfirmation(
+          "The messages of group %d will follow the newer ones of their keys, and each run sends them again. Continue?"
+              .formatted(groupId));
+      output.printObject(adoptGroup(adoption));
+    }
+    return ExitCode.OK;
+  }
+
+  /** Appends, because the timers of an interrupted run exist too. */
+  private GroupAdoption.Result adoptGroup(GroupAdoption adoption) throws IOException {
+    try (Writer handles =
+        Files.newBufferedWriter(handleFile, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+      return adoption.adoptGroup(
+          committedIds,
+          rolledBackIds,
+          (oldHandle, newHandle) -> handles.write(oldHandle + "\t" + newHandle + "\n"));
+    }
+  }
+}

@@ -1,0 +1,36 @@
+# Adopting a group that the cluster has given up
+
+## Problem
+
+A restore or a promotion can continue without a group that was added later. That group keeps its files, but no command read them, so its acknowledged sends were lost
+([the bug](bugs/recovery-promotion-drops-added-group.md)).
+
+**Invariant.** After a successful adoption, the cluster has every message and timer of the group that some subscription had not acknowledged, in each key's order.
+A half message is among them if and only if the operator has committed it. The group itself is never changed.
+
+## Options
+
+None but the first was built, so there are no numbers.
+
+| Option | Result |
+|---|---|
+| Read the group, and send its live state as a producer | Chosen. It assumes nothing about ids, which the restored controller may have given to other groups, topics and queues |
+| Return untouched shards whole | The restored cluster owns those hashes again, with the backup's messages and timers, so no shard is untouched. Only a small topic that was created later could return, under ids that may be in use |
+| Gather and merge its queues like sealed ones | That would keep ids and history, but also keep the seal mechanism alive, and needs the same ids |
+| Prepare the open transactions again | A checker looks up the new id, finds nothing, and rolls back a committed transaction |
+| A controller operation | The controller does not know the group, and the source is immutable, so repeating the command is already safe |
+
+## Interactions
+
+| With | Result |
+|---|---|
+| A failover of the group, a full disk, a quota, the caller's death | The command fails and is repeated. Consumers get duplicates |
+| A failover, split or move in the cluster | The producer handles it |
+| A timer that fires in the group meanwhile | The queues are read again after the timers. It can arrive twice |
+| A reset | The backlog starts at the group's watermarks |
+| A deleted topic | It cannot be told from one that the backup lacks, so it is created, and reported |
+| A group of another cluster, or one that still belongs to it | Refused |
+| Nodes of 0.3.0 | They lack the request, and must be upgraded first |
+| Stock clients | Their properties are copied. Their recall handles name the old group, and fail |
+
+`GroupAdoptionTest` covers a promotion with a backlog, both decisions, waiting messages, fired, pending and cancelled timers, a missing topic, and the refusals other than another cluster's.

@@ -1,0 +1,222 @@
+package io.pomelo.server.admin;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.client.cluster.MessageId;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.consumer.DescribeQueuesRequest;
+import io.pomelo.protocol.consumer.DescribeQueuesResponse;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.Cursor;
+import io.pomelo.protocol.inspection.ExcludedGroupDescription;
+import io.pomelo.protocol.inspection.FindMessagesRequest;
+import io.pomelo.protocol.inspection.FindMessagesRequest.Source;
+import io.pomelo.protocol.inspection.FoundMessage;
+import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
+import io.pomelo.protocol.inspection.MessageFilter;
+import io.pomelo.protocol.inspection.Page;
+import io.pomelo.protocol.inspection.SubscriptionStatus;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.server.config.HostPort;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Function;
+
+/**
+ * Reads a broker group that the cluster has given up, over one connection to its leader. The client
+ * library cannot do that, because it follows the cluster's metadata.
+ */
+final class ExcludedGroup implements Closeable {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+  private static final int PAGE_SIZE = 1024;
+
+  /** A queue of the group. */
+  record TopicQueue(TopicMetadata topic, QueueMetadata queue) {}
+
+  /** {@code id} is the one that the sender has received. */
+  record StoredRecord(MessageId id, TopicQueue location, FoundMessage found) {
+    ByteBuf getRecord() {
+      return Unpooled.wrappedBuffer(found.recordPrefix());
+    }
+  }
+
+  /** Receives the items of a paged result. */
+  interface Visitor<T> {
+    void visitItem(T item) throws IOException;
+  }
+
+  private final NodeSession session;
+  private final ExcludedGroupDescription description;
+
+  /** In the order of each topic's indexes, in which a sealed queue precedes its successors. */
+  private final Map<Integer, TopicQueue> queuesById = new LinkedHashMap<>();
+
+  private ExcludedGroup(NodeSession session, ExcludedGroupDescription description) {
+    this.session = session;
+    this.description = description;
+    for (TopicMetadata topic : description.topics()) {
+      topic
+          .listQueues(description.groupId())
+          .forEach(queue -> queuesById.put(queue.queueId(), new TopicQueue(topic, queue)));
+    }
+  }
+
+  /** Connects to the node of {@code addresses} that leads group {@code groupId}. */
+  static ExcludedGroup connectToLeader(
+      NodeConnector connector, List<HostPort> addresses, int groupId) throws IOException {
+    List<String> refusals = new ArrayList<>();
+    for (HostPort address : addresses) {
+      NodeSession session = new NodeClient(connector, address).openSession(REQUEST_TIMEOUT);
+      try {
+        ExcludedGroupDescription description =
+            ExcludedGroupDescription.decode(
+                session.sendRequest(FrameType.DESCRIBE_EXCLUDED_GROUP, Encodable.EMPTY));
+        if (description.groupId() == groupId) {
+          return new ExcludedGroup(session, description);
+        }
+        refusals.add(address + ": the node belongs to group " + description.groupId());
+      } catch (IOException e) {
+        refusals.add(String.valueOf(e.getMessage()));
+      }
+      session.close();
+    }
+    throw new IOException(
+        "no node leads a group %d that its cluster has given up: %s"
+            .formatted(groupId, String.join("; ", refusals)));
+  }
+
+  UUID getClusterId() {
+    return description.clusterId();
+  }
+
+  /**
+   * Returns, for each queue id, the lowest offset that some subscription has not acknowledged. That
+   * is the queue's start if it has no subscription.
+   */
+  Map<Integer, Long> findBacklogStarts() throws IOException {
+    Map<Integer, Set<String>> groupsByTopicId = new HashMap<>();
+    readPages(
+        FrameType.LIST_SUBSCRIPTIONS,
+        Cursor.START,
+        cursor -> new ListSubscriptionsRequest("", cursor),
+        SubscriptionStatus::decode,
+        status ->
+            groupsByTopicId
+                .computeIfAbsent(status.topicId(), _ -> new TreeSet<>())
+                .add(status.consumerGroup()));
+
+    Map<Integer, Long> offsetsByQueueId = new LinkedHashMap<>();
+    queuesById.keySet().forEach(queueId -> offsetsByQueueId.put(queueId, Long.MAX_VALUE));
+    for (TopicMetadata topic : description.topics()) {
+      for (String consumerGroup : groupsByTopicId.getOrDefault(topic.topicId(), Set.of(""))) {
+        for (QueueDescription queue : describeQueues(topic, consumerGroup)) {
+          offsetsByQueueId.computeIfPresent(
+              queue.queueId(),
+              (_, offset) -> Math.min(offset, Math.max(queue.startOffset(), queue.watermark())));
+        }
+      }
+    }
+    offsetsByQueueId.replaceAll((_, offset) -> offset == Long.MAX_VALUE ? 0 : offset);
+    return offsetsByQueueId;
+  }
+
+  private List<QueueDescription> describeQueues(TopicMetadata topic, String consumerGroup)
+      throws IOException {
+    return DescribeQueuesResponse.decode(
+            session.sendRequest(
+                FrameType.DESCRIBE_QUEUES,
+                new DescribeQueuesRequest(topic.topicId(), 0, consumerGroup)))
+        .queues();
+  }
+
+  void readQueue(int queueId, long startOffset, Visitor<StoredRecord> visitor) throws IOException {
+    readRecords(Source.QUEUE, queueId, new Cursor(startOffset, 0), Limits.MAX_BODY_BYTES, visitor);
+  }
+
+  /** Visits the timers that are neither cancelled nor fired, by due time. */
+  void readTimers(Visitor<StoredRecord> visitor) throws IOException {
+    readRecords(Source.TIMERS, 0, Cursor.START, Limits.MAX_BODY_BYTES, visitor);
+  }
+
+  /** Visits the half messages and those that wait behind them, in no particular order. */
+  void readHeldMessages(Visitor<StoredRecord> visitor) throws IOException {
+    readRecords(Source.TRANSACTIONS, 0, Cursor.START, 0, visitor);
+  }
+
+  /** Visits {@code held}, a result of {@link #readHeldMessages}, with its body. */
+  void readHeldBody(StoredRecord held, Visitor<StoredRecord> visitor) throws IOException {
+    FindMessagesRequest search = createSearch(Source.TRANSACTIONS, 0, Limits.MAX_BODY_BYTES);
+    readRecords(search.withFilter(search.filter().withPosition(held.found().position())), visitor);
+  }
+
+  private void readRecords(
+      Source source, int queueId, Cursor start, int maxBodyBytes, Visitor<StoredRecord> visitor)
+      throws IOException {
+    readRecords(createSearch(source, queueId, maxBodyBytes).withPage(start, PAGE_SIZE), visitor);
+  }
+
+  private static FindMessagesRequest createSearch(Source source, int queueId, int maxBodyBytes) {
+    MessageFilter filter =
+        new MessageFilter(MessageFilter.ANY, KeyHash.NO_KEY, MessageFilter.ANY, 0, Long.MAX_VALUE);
+    return new FindMessagesRequest(source, queueId, filter, Cursor.START, PAGE_SIZE, maxBodyBytes)
+        .withoutCancelledTimers();
+  }
+
+  private void readRecords(FindMessagesRequest search, Visitor<StoredRecord> visitor)
+      throws IOException {
+    readPages(
+        FrameType.FIND_MESSAGES,
+        search.cursor(),
+        cursor -> search.withPage(cursor, PAGE_SIZE),
+        FoundMessage::decode,
+        found -> visitor.visitItem(describeRecord(found)));
+  }
+
+  private StoredRecord describeRecord(FoundMessage found) {
+    ByteBuf record = Unpooled.wrappedBuffer(found.recordPrefix());
+    int queueId = MessageRecord.getQueueId(record, 0);
+    return new StoredRecord(
+        new MessageId(getClusterId(), description.groupId(), found.position())
+            .toOriginalId(record, 0),
+        Objects.requireNonNull(queuesById.get(queueId), () -> "queue " + queueId + " is unknown"),
+        found);
+  }
+
+  private <T extends Encodable> void readPages(
+      FrameType type,
+      Cursor start,
+      Function<Cursor, Encodable> requestFactory,
+      Function<ByteBuf, T> itemDecoder,
+      Visitor<T> visitor)
+      throws IOException {
+    Cursor cursor = start;
+    while (cursor != null) {
+      Page<T> page =
+          Page.decode(session.sendRequest(type, requestFactory.apply(cursor)), itemDecoder);
+      for (T item : page.items()) {
+        visitor.visitItem(item);
+      }
+      cursor = page.next();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    session.close();
+  }
+}

@@ -1,0 +1,256 @@
+package io.pomelo.server.admin;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.Message;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.Producer;
+import io.pomelo.client.SendResult;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.client.producer.StoredMessage;
+import io.pomelo.protocol.inspection.MessageState;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.server.admin.ExcludedGroup.StoredRecord;
+import io.pomelo.server.config.HostPort;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Sends the cluster what a group that it has given up still owes to consumers. The group is only
+ * read, so an interrupted adoption can be repeated, which causes duplicates. See
+ * journal/group-adoption.md.
+ */
+public final class GroupAdoption implements Closeable {
+  private static final int MAX_PENDING_SENDS = 4096;
+
+  /** A transaction without a decision, and its first message. */
+  public record UndecidedTransaction(String transactionId, String topic, String key) {}
+
+  /** The counts of sent messages and timers, and the topics that the cluster lacked. */
+  public record Result(long messageCount, long timerCount, List<String> createdTopics) {}
+
+  /** Learns of each stored timer. */
+  public interface HandleListener {
+    void onHandleReplaced(String oldHandle, String newHandle) throws IOException;
+  }
+
+  private record PendingSend(StoredMessage original, CompletableFuture<SendResult> result) {}
+
+  private final ExcludedGroup group;
+  private final PomeloClient client;
+  private final Set<String> topicNames = new HashSet<>();
+
+  /** In log order, which is each key's order. They have no bodies. */
+  private final List<StoredRecord> heldMessages = new ArrayList<>();
+
+  private final Map<Long, UndecidedTransaction> transactionsByPosition = new LinkedHashMap<>();
+
+  private GroupAdoption(ExcludedGroup group, PomeloClient client) throws IOException {
+    this.group = group;
+    this.client = client;
+    ClusterMetadata metadata = client.newAdminClient().describeCluster();
+    if (!metadata.getClusterId().equals(group.getClusterId())) {
+      throw NodeReplacement.newRefusal(
+          "the group belongs to cluster %s, not to %s"
+              .formatted(group.getClusterId(), metadata.getClusterId()));
+    }
+    metadata.listTopics().forEach(topic -> topicNames.add(topic.name()));
+    group.readHeldMessages(heldMessages::add);
+    heldMessages.sort(Comparator.comparingLong(held -> held.found().position()));
+    for (StoredRecord held : heldMessages) {
+      if (held.found().state() == MessageState.HALF) {
+        transactionsByPosition.putIfAbsent(
+            held.found().transactionPosition(),
+            new UndecidedTransaction(
+                held.id().toString(),
+                held.location().topic().name(),
+                MessageRecord.getKey(held.getRecord(), 0)));
+      }
+    }
+  }
+
+  /** Connects to group {@code groupId} at {@code addresses}, and changes nothing. */
+  public static GroupAdoption prepareAdoption(
+      NodeConnector connector, List<HostPort> addresses, int groupId, PomeloClient client)
+      throws IOException {
+    ExcludedGroup group = ExcludedGroup.connectToLeader(connector, addresses, groupId);
+    try {
+      return new GroupAdoption(group, client);
+    } catch (IOException | RuntimeException e) {
+      group.close();
+      throw e;
+    }
+  }
+
+  /**
+   * The application knows these by their old ids, so it could not answer the check of a new half
+   * message. The operator decides them instead.
+   */
+  public List<UndecidedTransaction> listTransactions() {
+    return List.copyOf(transactionsByPosition.values());
+  }
+
+  /** Throws INVALID_ARGUMENT unless the sets name each open transaction once, and nothing else. */
+  public void checkDecisions(Set<String> committedIds, Set<String> rolledBackIds) {
+    Set<String> openIds = new HashSet<>();
+    for (UndecidedTransaction transaction : listTransactions()) {
+      String id = transaction.transactionId();
+      openIds.add(id);
+      if (committedIds.contains(id) == rolledBackIds.contains(id)) {
+        throw NodeReplacement.newRefusal(
+            "transaction %s needs exactly one of --commit and --rollback; --dry-run lists all %d"
+                .formatted(id, transactionsByPosition.size()));
+      }
+    }
+    for (Set<String> ids : List.of(committedIds, rolledBackIds)) {
+      for (String id : ids) {
+        if (!openIds.contains(id)) {
+          throw NodeReplacement.newRefusal("the group has no open transaction " + id);
+        }
+      }
+    }
+  }
+
+  /** Returns once the cluster has acknowledged all sends. */
+  public Result adoptGroup(
+      Set<String> committedIds, Set<String> rolledBackIds, HandleListener listener)
+      throws IOException {
+    checkDecisions(committedIds, rolledBackIds);
+    Map<Integer, Long> offsetsByQueueId = group.findBacklogStarts();
+    try (Producer producer = client.newProducer()) {
+      Sender sender = new Sender(producer, listener);
+      sendQueues(offsetsByQueueId, sender);
+      for (StoredRecord held : heldMessages) {
+        if (held.found().state() != MessageState.HALF
+            || committedIds.contains(getTransactionId(held))) {
+          group.readHeldBody(held, sender::sendRecord);
+        }
+      }
+      group.readTimers(sender::sendRecord);
+      // The group still fires timers.
+      sendQueues(offsetsByQueueId, sender);
+      sender.awaitSends(0);
+      return new Result(sender.messageCount, sender.timerCount, sender.createdTopics);
+    }
+  }
+
+  private String getTransactionId(StoredRecord half) {
+    return Objects.requireNonNull(transactionsByPosition.get(half.found().transactionPosition()))
+        .transactionId();
+  }
+
+  /** Advances each offset beyond the messages that it has sent. */
+  private void sendQueues(Map<Integer, Long> offsetsByQueueId, Sender sender) throws IOException {
+    for (Map.Entry<Integer, Long> entry : offsetsByQueueId.entrySet()) {
+      group.readQueue(
+          entry.getKey(),
+          entry.getValue(),
+          stored -> {
+            sender.sendRecord(stored);
+            entry.setValue(stored.found().offset() + 1);
+          });
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    group.close();
+  }
+
+  /** Sends in call order, and stops at the first failure. */
+  private final class Sender {
+    private final Producer producer;
+    private final HandleListener listener;
+    private final Deque<PendingSend> pendingSends = new ArrayDeque<>();
+    final List<String> createdTopics = new ArrayList<>();
+    long messageCount;
+    long timerCount;
+
+    Sender(Producer producer, HandleListener listener) {
+      this.producer = producer;
+      this.listener = listener;
+    }
+
+    void sendRecord(StoredRecord stored) throws IOException {
+      TopicMetadata topic = stored.location().topic();
+      if (topicNames.add(topic.name())) {
+        createTopic(topic);
+      }
+      ByteBuf record = stored.getRecord();
+      long deliverAtMs =
+          stored.found().state() == MessageState.VISIBLE
+              ? MessageRecord.NOT_DELAYED
+              : MessageRecord.getDeliverAtMs(record, 0);
+      Message message =
+          Message.builder(topic.name())
+              .queue(stored.location().queue())
+              .key(MessageRecord.getKey(record, 0))
+              .tag(MessageRecord.getTag(record, 0))
+              .properties(MessageRecord.getProperties(record, 0))
+              .body(MessageRecord.getBody(record, 0))
+              .deliverAt(Instant.ofEpochMilli(deliverAtMs))
+              .build();
+      awaitSends(MAX_PENDING_SENDS);
+      pendingSends.add(
+          new PendingSend(
+              new StoredMessage(stored.id(), deliverAtMs), producer.sendAsync(message)));
+    }
+
+    private void createTopic(TopicMetadata topic) {
+      AdminClient admin = client.newAdminClient();
+      admin.createTopic(
+          topic.name(),
+          topic.getQueueCount(),
+          TopicSettings.NONE
+              .withRetention(Duration.ofMillis(topic.config().retentionMs()))
+              .withTransactionOrder(topic.config().transactionOrder()));
+      createdTopics.add(topic.name());
+    }
+
+    /** Also consumes the completed sends, so that no send follows a known failure. */
+    void awaitSends(int maxPendingCount) throws IOException {
+      while (pendingSends.size() > maxPendingCount
+          || (!pendingSends.isEmpty() && pendingSends.element().result().isDone())) {
+        PendingSend send = pendingSends.remove();
+        SendResult result = awaitResult(send);
+        String oldHandle = send.original().getTimerHandle().orElse(null);
+        if (oldHandle == null) {
+          messageCount++;
+        } else {
+          timerCount++;
+          listener.onHandleReplaced(oldHandle, result.getTimerHandle().orElseThrow());
+        }
+      }
+    }
+
+    private SendResult awaitResult(PendingSend send) throws IOException {
+      try {
+        return send.result().join();
+      } catch (CompletionException e) {
+        throw new IOException(
+            "message %s was not stored after %d others: %s; repeat the command, which sends those again"
+                .formatted(
+                    send.original().getMessageId(),
+                    messageCount + timerCount,
+                    Objects.requireNonNull(e.getCause()).getMessage()),
+            e);
+      }
+    }
+  }
+}
