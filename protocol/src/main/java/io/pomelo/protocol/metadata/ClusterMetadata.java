@@ -52,6 +52,7 @@ public final class ClusterMetadata implements Encodable {
   private final @Nullable UnconfirmedSeal unconfirmedSeal;
   private final TopicAttributes attributes;
   private final ShardTable shards;
+  private final SubscriptionTable subscriptions;
 
   /** Null unless this copy has applied pending moves. */
   private final @Nullable AppliedMoves appliedMoves;
@@ -69,6 +70,7 @@ public final class ClusterMetadata implements Encodable {
       @Nullable UnconfirmedSeal unconfirmedSeal,
       TopicAttributes attributes,
       ShardTable shards,
+      SubscriptionTable subscriptions,
       @Nullable AppliedMoves appliedMoves) {
     int excessCount = Math.max(0, tombstones.size() - MAX_TOMBSTONES);
     this.clusterId = clusterId;
@@ -82,6 +84,7 @@ public final class ClusterMetadata implements Encodable {
     this.unconfirmedSeal = unconfirmedSeal;
     this.attributes = attributes;
     this.shards = shards;
+    this.subscriptions = subscriptions;
     this.appliedMoves = appliedMoves;
   }
 
@@ -97,6 +100,7 @@ public final class ClusterMetadata implements Encodable {
         null,
         TopicAttributes.EMPTY,
         ShardTable.EMPTY,
+        SubscriptionTable.EMPTY,
         null);
   }
 
@@ -115,6 +119,7 @@ public final class ClusterMetadata implements Encodable {
         null,
         TopicAttributes.EMPTY,
         ShardTable.EMPTY,
+        SubscriptionTable.EMPTY,
         null);
   }
 
@@ -161,6 +166,11 @@ public final class ClusterMetadata implements Encodable {
     return shards;
   }
 
+  /** Returns a table without meaning in a client's copy. */
+  public SubscriptionTable getSubscriptions() {
+    return subscriptions;
+  }
+
   /** Returns this version as the controller has published it, without {@link #applyMove}. */
   public ClusterMetadata getPublished() {
     return appliedMoves == null ? this : appliedMoves.published();
@@ -192,6 +202,7 @@ public final class ClusterMetadata implements Encodable {
         unconfirmedSeal,
         attributes,
         LayoutEditor.handOverShard(shards, move),
+        subscriptions,
         new AppliedMoves(
             getPublished(),
             Stream.concat(getAppliedMoveIds().stream(), Stream.of(moveId)).sorted().toList()));
@@ -327,10 +338,18 @@ public final class ClusterMetadata implements Encodable {
     return getUpdateFor(Principal.NODE, knownVersion);
   }
 
-  /** Like {@link #getUpdateSince}, for a response: only a node receives the credentials. */
+  /**
+   * Like {@link #getUpdateSince}, for a response: only a node receives the credentials, and only a
+   * recipient that may be one receives the subscriptions.
+   */
   public MetadataUpdate getUpdateFor(Principal recipient, long knownVersion) {
+    return getUpdateFor(recipient, knownVersion, recipient.isTrusted());
+  }
+
+  MetadataUpdate getUpdateFor(Principal recipient, long knownVersion, boolean needsSubscriptions) {
     long baseVersion = knownVersion < historyStartVersion ? 0 : Math.min(knownVersion, version);
     List<TopicMetadata> changedTopics = getPublished().listTopicsChangedAfter(baseVersion);
+    boolean hasSubscriptions = needsSubscriptions && subscriptions.version() > baseVersion;
     return new MetadataUpdate(
         clusterId,
         baseVersion,
@@ -341,6 +360,7 @@ public final class ClusterMetadata implements Encodable {
                 || attributes.version() > baseVersion
                 || shards.version() > baseVersion
                 || appliedMoves != null
+                || hasSubscriptions
                 || MetadataUpdate.needsShardIds(changedTopics)
                 || MetadataUpdate.hasMinRetention(changedTopics)
             ? topology
@@ -355,7 +375,8 @@ public final class ClusterMetadata implements Encodable {
         unconfirmedSeal,
         attributes.version() > baseVersion ? attributes : null,
         shards.version() > baseVersion ? getPublished().shards : null,
-        getAppliedMoveIds());
+        getAppliedMoveIds(),
+        hasSubscriptions ? subscriptions.getChangesSince(baseVersion) : null);
   }
 
   /**
@@ -375,8 +396,13 @@ public final class ClusterMetadata implements Encodable {
     TopicTable baseTopics = update.isFullImage() ? topics.createEmpty() : topics;
     Map<String, @Nullable TopicMetadata> changes = new HashMap<>();
     List<TopicTombstone> newTombstones = new ArrayList<>(base.tombstones);
+    SubscriptionTable newSubscriptions = base.subscriptions;
     for (TopicTombstone tombstone : update.tombstones()) {
       if (tombstone.version() > base.version) {
+        TopicMetadata deleted = baseTopics.peekTopic(tombstone.name());
+        if (deleted != null) {
+          newSubscriptions = newSubscriptions.removeTopic(deleted.topicId());
+        }
         changes.put(tombstone.name(), null);
         newTombstones.add(tombstone);
       }
@@ -401,6 +427,9 @@ public final class ClusterMetadata implements Encodable {
         update.unconfirmedSeal(),
         Objects.requireNonNullElse(update.attributes(), base.attributes),
         Objects.requireNonNullElse(update.shards(), base.shards),
+        update.subscriptions() == null
+            ? newSubscriptions
+            : newSubscriptions.applyChanges(update.subscriptions(), update.baseVersion()),
         null);
   }
 
@@ -458,6 +487,7 @@ public final class ClusterMetadata implements Encodable {
             unconfirmedSeal,
             attributes,
             newShards.withVersion(version),
+            subscriptions,
             null);
   }
 
@@ -473,6 +503,7 @@ public final class ClusterMetadata implements Encodable {
         unconfirmedSeal,
         newAttributes,
         shards,
+        subscriptions,
         null);
   }
 
@@ -528,6 +559,7 @@ public final class ClusterMetadata implements Encodable {
         unconfirmedSeal,
         attributes,
         shards,
+        subscriptions,
         null);
   }
 
@@ -544,6 +576,24 @@ public final class ClusterMetadata implements Encodable {
         unconfirmedSeal,
         attributes,
         shards,
+        subscriptions,
+        null);
+  }
+
+  /** Returns a copy with {@code newSubscriptions}, whose version must be this one or the next. */
+  public ClusterMetadata changeSubscriptions(SubscriptionTable newSubscriptions) {
+    return new ClusterMetadata(
+        clusterId,
+        newSubscriptions.version(),
+        historyStartVersion,
+        topology,
+        credentials,
+        tombstones,
+        topics,
+        unconfirmedSeal,
+        attributes,
+        shards,
+        newSubscriptions,
         null);
   }
 
@@ -567,6 +617,7 @@ public final class ClusterMetadata implements Encodable {
         unconfirmedSeal,
         attributes,
         shards,
+        subscriptions,
         null);
   }
 
@@ -593,6 +644,7 @@ public final class ClusterMetadata implements Encodable {
             seal,
             null,
             null,
-            List.of()));
+            List.of(),
+            null));
   }
 }

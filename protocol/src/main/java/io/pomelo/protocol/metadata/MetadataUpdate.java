@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     topics}
  * @param handedOverMoveIds the pending moves that the sender knows to be decided, at any version;
  *     they require {@code topology}. Only {@link ClusterMetadata#applyMoves} uses them.
+ * @param subscriptions the changed ones, or null if there are none; they require {@code topology}
  */
 public record MetadataUpdate(
     UUID clusterId,
@@ -38,7 +39,8 @@ public record MetadataUpdate(
     @Nullable UnconfirmedSeal unconfirmedSeal,
     @Nullable TopicAttributes attributes,
     @Nullable ShardTable shards,
-    List<Long> handedOverMoveIds)
+    List<Long> handedOverMoveIds,
+    @Nullable SubscriptionTable subscriptions)
     implements Encodable {
   private static final int HAS_TOPOLOGY = 1;
 
@@ -50,6 +52,11 @@ public record MetadataUpdate(
   private static final int HAS_SHARD_IDS = 32;
   private static final int HAS_HANDOVERS = 64;
 
+  /** The update ends with a varint of further flags, and their sections. */
+  private static final int HAS_EXTENSIONS = 128;
+
+  private static final int EXTENSION_SUBSCRIPTIONS = 1;
+
   /** The update ends with the {@code min-retention} of each topic, which release 0.3.0 ignores. */
   private static final int HAS_MIN_RETENTIONS = 8;
 
@@ -59,6 +66,7 @@ public record MetadataUpdate(
             || attributes != null
             || hasMinRetention(topics)
             || shards != null
+            || subscriptions != null
             || needsShardIds(topics)
             || !handedOverMoveIds.isEmpty())) {
       throw new IllegalArgumentException("an update with an optional section needs a topology");
@@ -88,6 +96,9 @@ public record MetadataUpdate(
     if ((flags & HAS_SHARD_IDS) != 0) {
       topics = topics.stream().map(topic -> topic.decodeShardIds(source)).toList();
     }
+    List<Long> handedOverMoveIds =
+        (flags & HAS_HANDOVERS) != 0 ? Wire.readList(source, Wire::readVarLong) : List.of();
+    int extensions = (flags & HAS_EXTENSIONS) != 0 ? Wire.readVarInt(source) : 0;
     return new MetadataUpdate(
         clusterId,
         baseVersion,
@@ -101,7 +112,8 @@ public record MetadataUpdate(
         seal,
         attributes,
         shards,
-        (flags & HAS_HANDOVERS) != 0 ? Wire.readList(source, Wire::readVarLong) : List.of());
+        handedOverMoveIds,
+        (extensions & EXTENSION_SUBSCRIPTIONS) != 0 ? SubscriptionTable.decode(source) : null);
   }
 
   static boolean needsShardIds(List<TopicMetadata> topics) {
@@ -119,6 +131,7 @@ public record MetadataUpdate(
     Wire.writeVarLong(target, version);
     Wire.writeVarLong(target, historyStartVersion);
     boolean hasShardIds = needsShardIds(topics);
+    int extensions = subscriptions == null ? 0 : EXTENSION_SUBSCRIPTIONS;
     target.writeByte(
         (topology == null ? 0 : HAS_TOPOLOGY)
             | (unconfirmedSeal == null ? 0 : HAS_UNCONFIRMED_SEAL)
@@ -126,7 +139,8 @@ public record MetadataUpdate(
             | (hasMinRetention(topics) ? HAS_MIN_RETENTIONS : 0)
             | (shards == null ? 0 : HAS_SHARDS)
             | (hasShardIds ? HAS_SHARD_IDS : 0)
-            | (handedOverMoveIds.isEmpty() ? 0 : HAS_HANDOVERS));
+            | (handedOverMoveIds.isEmpty() ? 0 : HAS_HANDOVERS)
+            | (extensions == 0 ? 0 : HAS_EXTENSIONS));
     if (topology != null) {
       topology.encode(target);
     }
@@ -154,6 +168,12 @@ public record MetadataUpdate(
     }
     if (!handedOverMoveIds.isEmpty()) {
       Wire.writeList(target, handedOverMoveIds, Wire::writeVarLong);
+    }
+    if (extensions != 0) {
+      Wire.writeVarInt(target, extensions);
+    }
+    if (subscriptions != null) {
+      subscriptions.encode(target);
     }
   }
 

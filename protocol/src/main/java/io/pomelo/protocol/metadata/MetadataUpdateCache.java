@@ -20,7 +20,7 @@ public final class MetadataUpdateCache {
     }
   }
 
-  private record Slot(boolean isForNode, boolean isImage) {}
+  private record Slot(boolean isForNode, boolean hasSubscriptions, boolean isImage) {}
 
   private final Map<Slot, EncodedUpdate> updates = new HashMap<>();
 
@@ -33,12 +33,15 @@ public final class MetadataUpdateCache {
       ClusterMetadata metadata,
       long knownVersion,
       @Nullable TopicSelection selection) {
-    if (selection != null && selection.knownVersion() >= metadata.getVersion()) {
-      return getUpdateFor(recipient, metadata, metadata.getVersion());
+    if (selection == null) {
+      return getUpdateFor(recipient, metadata, knownVersion);
     }
-    return selection == null
-            || metadata.getTopicCount() <= TopicSelection.MAX_UNSELECTED_TOPIC_COUNT
-        ? getUpdateFor(recipient, metadata, knownVersion)
+    // Only a client selects topics, and it needs no subscriptions.
+    if (selection.knownVersion() >= metadata.getVersion()) {
+      return getUpdateFor(recipient, metadata, metadata.getVersion(), false);
+    }
+    return metadata.getTopicCount() <= TopicSelection.MAX_UNSELECTED_TOPIC_COUNT
+        ? getUpdateFor(recipient, metadata, knownVersion, false)
         : selection.createImage(metadata);
   }
 
@@ -47,18 +50,26 @@ public final class MetadataUpdateCache {
    * cluster.
    */
   public Encodable getUpdateFor(Principal recipient, ClusterMetadata metadata, long knownVersion) {
+    return getUpdateFor(recipient, metadata, knownVersion, recipient.isTrusted());
+  }
+
+  private Encodable getUpdateFor(
+      Principal recipient,
+      ClusterMetadata metadata,
+      long knownVersion,
+      boolean needsSubscriptions) {
     if (!metadata.equals(cachedMetadata)) {
       // Otherwise a rarely used slot would retain the topics of an old version.
       updates.clear();
       cachedMetadata = metadata;
     }
-    Slot slot = new Slot(recipient.isNode(), knownVersion == 0);
+    Slot slot = new Slot(recipient.isNode(), needsSubscriptions, knownVersion == 0);
     EncodedUpdate cached = updates.get(slot);
     if (cached != null && cached.knownVersion() == knownVersion) {
       return cached;
     }
     ByteBuf bytes = Unpooled.buffer();
-    metadata.getUpdateFor(recipient, knownVersion).encode(bytes);
+    metadata.getUpdateFor(recipient, knownVersion, needsSubscriptions).encode(bytes);
     EncodedUpdate update = new EncodedUpdate(knownVersion, bytes);
     updates.put(slot, update);
     return update;

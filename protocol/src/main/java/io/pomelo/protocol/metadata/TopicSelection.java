@@ -53,7 +53,8 @@ public record TopicSelection(long knownVersion, List<String> names) implements E
         metadata.getShards().isEnabled()
             ? metadata.getShards().filterMappings(mapping -> nameSet.contains(mapping.topicName()))
             : null,
-        copy.getAppliedMoveIds());
+        copy.getAppliedMoveIds(),
+        null);
   }
 
   /** Returns null if {@code source} has no more bytes. */
