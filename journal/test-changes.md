@@ -434,3 +434,4 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | `PartialRestoreTest#moveControllerAfterBackup` | The backup now has one message. The controller rightly removed the restored, empty, draining group about 2 s later, and the last check raced with that. With a pause of 8 s before that check, the old setup failed and the new one passed |
 | `CodecPropertyTest` | Three more messages may end early. `TopicConfig` and `TopicMetadata` are compared without `minRetentionMs`, which their enclosing messages encode |
 | `TopologyRecoveryTest#groupThatWasDownDuringThePromotionRejoins` | This expected failure required the group back in the topology. `GroupAdoptionTest` has the same promotion, and checks that its messages are delivered |
+| `RestoreScenarioTest#restoredGroupOfFormatVersion2…` | A split needs format version 4, so the cluster is upgraded after the backup. The send may no longer be refused |

@@ -3,6 +3,7 @@ package io.pomelo.protocol.history;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.record.MessageRecord;
 
 /**
@@ -35,10 +36,15 @@ public record MessagePage(long startOffset, long retainedOffset, long endOffset,
   /** The result shares the bytes of {@code source}. */
   public static MessagePage decode(ByteBuf source) {
     return new MessagePage(
-        source.readLong(),
-        source.readLong(),
-        source.readLong(),
-        source.readSlice(source.readInt()));
+        source.readLong(), source.readLong(), source.readLong(), readMessages(source));
+  }
+
+  private static ByteBuf readMessages(ByteBuf source) {
+    int byteCount = source.readInt();
+    if (byteCount < 0) {
+      throw Wire.newMalformedException("the messages' size " + byteCount + " is negative");
+    }
+    return source.readSlice(byteCount);
   }
 
   public int getByteCount() {

@@ -50,15 +50,22 @@ public record AppendRequest(
   }
 
   static AppendRequest decode(ByteBuf source) {
+    long sequence = source.readLong();
+    LogPoint previous = LogPoint.decode(source);
+    long commitPosition = source.readLong();
+    long startPosition = source.readLong();
+    long catchUpPosition = source.readLong();
+    long completedRestoreId = source.readLong();
+    int flags = source.readByte();
     return new AppendRequest(
-        source.readLong(),
-        LogPoint.decode(source),
-        source.readLong(),
-        source.readLong(),
-        source.readLong(),
-        source.readLong(),
-        (source.getByte(source.readerIndex()) & RESPONSE_REQUIRED) != 0,
-        (source.readByte() & LOG_COMMITTED) != 0,
+        sequence,
+        previous,
+        commitPosition,
+        startPosition,
+        catchUpPosition,
+        completedRestoreId,
+        (flags & RESPONSE_REQUIRED) != 0,
+        (flags & LOG_COMMITTED) != 0,
         source.readSlice(source.readableBytes()));
   }
 }

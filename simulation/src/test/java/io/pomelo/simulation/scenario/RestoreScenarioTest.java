@@ -8,7 +8,6 @@ import io.pomelo.client.AdminClient;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
-import io.pomelo.client.SendRefusedException;
 import io.pomelo.client.SendResult;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
@@ -147,16 +146,15 @@ class RestoreScenarioTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restoredGroupAcknowledgesNoSendToARemovedQueue(boolean restoresController) {
-    checkSendToRestoredGroup(createIdleScenario(2), restoresController, /* allowsRefusal= */ false);
+    checkSendToRestoredGroup(createIdleScenario(2), restoresController);
   }
 
-  /** At that version, the command that removes the queue also makes it refuse a waiting send. */
+  /** The cluster is upgraded between the backup and the split. */
   @Test
   void restoredGroupOfFormatVersion2AcknowledgesNoSendToARemovedQueue() {
     checkSendToRestoredGroup(
         stopWorkload(Scenario.startAtFormatVersion(FormatVersion.V2, 2)),
-        /* restoresController= */ false,
-        /* allowsRefusal= */ true);
+        /* restoresController= */ false);
   }
 
   /** The restored group skips the metadata versions in which the original queue was sealed. */
@@ -272,18 +270,24 @@ class RestoreScenarioTest {
     scenario.cluster.forgetHistory();
   }
 
-  private static void checkSendToRestoredGroup(
-      Scenario scenario, boolean restoresController, boolean allowsRefusal) {
+  private static void checkSendToRestoredGroup(Scenario scenario, boolean restoresController) {
     ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 2);
     int groupId = restoresController ? 0 : 1;
     String key = topic.listKeys().get(groupId);
     RecordingConsumer consumer = topic.startConsumer();
     scenario.runForMs(1000);
     List<Disk.Image> backup = createBackup(scenario);
+    if (Scenario.getReplica(scenario.awaitLeader()).getFormatVersion() < FormatVersion.CURRENT) {
+      for (Machine machine : scenario.cluster.getMachines()) {
+        machine.setMaxFormatVersion(FormatVersion.CURRENT);
+        machine.killProcess();
+      }
+      scenario.runForMs(10_000);
+    }
     scenario.awaitResult(
         topic.sender.client.newAdminClient().getGrowth().raiseQueueCountAsync("scripted", 4));
     scenario.runUntil(
-        "the sealed queues are removed",
+        "the queues are split",
         () ->
             scenario.cluster.allBrokersMatch(
                 broker ->
@@ -319,10 +323,6 @@ class RestoreScenarioTest {
         .forEach(nodeId -> starts.get(nodeId).run());
 
     scenario.runUntil("the send has ended", send::isDone);
-    if (allowsRefusal && send.isCompletedExceptionally()) {
-      assertThat(send.exceptionNow()).isInstanceOf(SendRefusedException.class);
-      send = new ScriptedClient(scenario).producer.sendAsync(message);
-    }
     scenario.awaitResult(send);
     assertThat(consumer.awaitBodies(1)).containsExactly("new");
   }
