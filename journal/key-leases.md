@@ -65,7 +65,7 @@ A redelivered dead letter is appended to its key's queue with the tag `%ADDRESSE
 reference was rejected: references are rebuilt from records, and the tag hash already is such a mark. Delivery compares it in the header that it
 reads anyway, and examines the record only on a match, so an ordinary tag with the same hash loses nothing.
 
-The command sends such a copy only while all members are native clients of this release. For other groups it still uses the retry topic.
+[stock-redelivery.md](stock-redelivery.md) says which groups get such a copy, and how the connectors deliver it.
 
 ## Sealed queues
 
@@ -87,6 +87,4 @@ readers refuse such a topic. A new client or connector never trusts a leader of 
 
 1. Run the real client of 0.3.0 against splits, moves and sealed queues. Only protocol-level members of that release are tested.
 2. Convert stored seals in `broker.migration`, and then delete `UnconvertedQueues` and `WithheldQueues`.
-3. Redeliver to RocketMQ, 0.3 and stopped consumers through the key's queue. They still get the copy from the retry topic, where it can overlap its key.
-   By reading, a Remoting consumer that replaces native members skips a pending addressed copy. Neither case has a test.
-4. Run all Remoting and gRPC process tests with the new property `POMELO_TOPIC`, and more growth seeds. Seeds 20,000 to 20,023 pass.
+3. Run more growth seeds. Seeds 20,000 to 20,023 pass.

@@ -51,23 +51,13 @@ A recreated topic can put a name into any group, which does not know the old que
 
 ## What remains, in order
 
-Two tests fail and one defect is open. They precede the numbered list. The proposals rest on reading, and none was run.
-
-- `FieldParityTest` fails 7 of 8, mainly because `MessageProperties.encodeForDelivery` adds `POMELO_TOPIC` to each delivery. `RetryService` reads the topic's id from it,
-  so removing it alone reopens [outside-deleted-topic-retries-reach-new-topic](bugs/outside-deleted-topic-retries-reach-new-topic.md).
-  Untried: derive the id from a field that the client's copy already has, such as `ORIGIN_MESSAGE_ID`. A fix has not been shown to be impossible.
-- `SelfAssignmentTest#eachTopicOfOneNameHasAHigherOffsetBaseAcrossRestarts` fails since `OffsetEpochTable.raiseBase` uses the clock. It asserts that each base is higher
-  and a multiple of 10,000,000. Whether the product or the test is wrong is undecided.
-- The check of an imported transaction misses `CheckRelay.recordAnswer`; see [shard-moves.md](shard-moves.md).
-
 1. [remoting-broadcast-lite-pull-skips-child](bugs/remoting-broadcast-lite-pull-skips-child.md).
-2. A group that is added after a topic's deletion has not raised that name's base. Derive bases without a table; see [remoting-positions.md](remoting-positions.md).
-3. The redirect to another group's followers, and the refusal of a request without a broker name, have no test. Consumers are not in the simulator.
-4. A pull below a split offset reads only as many offsets as it wants messages, so a narrow child's backlog takes more pulls.
-5. All sends to a broker pass its master, wherever its queues are. A master for each client host among the owners would spread them.
-6. Sealed queues still appear in `LocalTopic`, `WithheldQueues`, `PullService.computeWait` and `SharedFilters`, for as long as a cluster has unconverted ones. `MARK_NEW_CONSUMER` and `CHECK_NEW_CONSUMER` serve only nodes of 0.3.
+2. The redirect to another group's followers, and the refusal of a request without a broker name, have no test. Consumers are not in the simulator.
+3. A pull below a split offset reads only as many offsets as it wants messages, so a narrow child's backlog takes more pulls.
+4. All sends to a broker pass its master, wherever its queues are. A master for each client host among the owners would spread them.
+5. Sealed queues still appear in `LocalTopic`, `WithheldQueues`, `PullService.computeWait` and `SharedFilters`, for as long as a cluster has unconverted ones. `MARK_NEW_CONSUMER` and `CHECK_NEW_CONSUMER` serve only nodes of 0.3.
    A conversion must give merged queues new ordinals, which `LocalTopic.mayBeReplacement` then starts at offset 0.
-7. `LocalQueue` and `LocalTopic` are no longer local, and should be renamed.
+6. `LocalQueue` and `LocalTopic` are no longer local, and should be renamed.
 
 ## Replaced tests
 

@@ -435,3 +435,5 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | `CodecPropertyTest` | Three more messages may end early. `TopicConfig` and `TopicMetadata` are compared without `minRetentionMs`, which their enclosing messages encode |
 | `TopologyRecoveryTest#groupThatWasDownDuringThePromotionRejoins` | This expected failure required the group back in the topology. `GroupAdoptionTest` has the same promotion, and checks that its messages are delivered |
 | `RestoreScenarioTest#restoredGroupOfFormatVersion2…` | A split needs format version 4, so the cluster is upgraded after the backup. The send may no longer be refused |
+| `FieldParityTest`, `fields.txt` | Eleven lines that hold only for Pomelo: `POMELO_ORIGIN` and two properties of a dead letter, which [a consumer's own copy needs](stock-redelivery.md). A transaction's `queueOffset` must now always name its group, not only after forwarding |
+| `RetryIdTest#stockRetryKeepsItsIdForANativeConsumer` | A consumer's own copy must now have the native id too |

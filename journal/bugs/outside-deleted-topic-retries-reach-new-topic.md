@@ -8,4 +8,4 @@
 - **Elsewhere:** These have no id, and are still delivered: retries of earlier releases, and redelivered dead letters, which an operator asks for. Retries of a topic that is not created again are unchanged.
 - **Cost:** One more property in each retry. Native consumers need the new client.
 - **A Remoting consumer's own copy:** It got the id from the controller, which was the new one if the topic was already replaced, or none after 0.5 s. Each delivery now has
-  the property `POMELO_TOPIC`, which the client copies (`FailureCopyTest#consumersOwnCopyOfADeletedTopicDoesNotReachALaterTopic`). That costs about 20 bytes and the topic's name for each message.
+  the property [`POMELO_ORIGIN`](../stock-redelivery.md), which the client copies (`FailureCopyTest#consumersOwnCopyOfADeletedTopicDoesNotReachALaterTopic`). That costs about 50 bytes and the topic's name for each message.

@@ -16,4 +16,7 @@
 - **Cost:** Format version 3. In such a topic, Remoting and native offsets differ by a multiple of 10,000,000, and each delivered message is copied once more.
   A node asks the leader for each topic's base once. `DefaultLitePullConsumerImpl.seek` refuses an offset below the queue's minimum, so pull consumers
   get a minimum without the base, and their `maxOffset - minOffset` is not the message count.
-- **Remaining case:** A name that was deleted below format version 3, or before the broker group's 1,024 most recently deleted names, starts at 0 again.
+- **Further cases, fixed:** A group gave a name no base if it was added after the deletion, had skipped the versions with the topic, had seen the deletion below format version 3,
+  or had since seen 1,024 others. From format version 4, a new topic gets a base from the clock unless the metadata proves its name to be new: it has all tombstones, and none with
+  that name (`RecreatedTopicTest`). The metadata keeps 128 tombstones, so all later topics have bases. A filter of deleted names in the controller would postpone that, but needs a field in each topic.
+- **Limit, by reading:** Bases follow each group's clock. If a name returns in another group whose clock is behind by more than the old topic's lifetime, its offsets can repeat.

@@ -16,6 +16,7 @@ import io.pomelo.rocketmq.admin.MessageAdminService;
 import io.pomelo.rocketmq.admin.TopicAdminService;
 import io.pomelo.rocketmq.cluster.HostMonitor;
 import io.pomelo.rocketmq.cluster.RouteService;
+import io.pomelo.rocketmq.consumer.AddressedCopies;
 import io.pomelo.rocketmq.consumer.ConsumerServices;
 import io.pomelo.rocketmq.producer.SendService;
 import io.pomelo.rocketmq.remoting.ConnectionBudgets;
@@ -48,16 +49,18 @@ public final class RocketMqAdapter {
     drainer = new Drainer(gateway, brokers);
     sessions = new SessionRegistry(gateway, options.bufferBytes());
     hosts = new HostMonitor(gateway, sessions::getSilentMemberIds);
-    consumers = new ConsumerServices(gateway, brokers, sessions, reader, options.bufferBytes());
     ProducerOptions producerOptions = options.createProducerOptions();
+    sends =
+        new SendService(
+            gateway, brokers, sessions, reader, producerOptions, pauses, options.bufferBytes());
+    AddressedCopies copies = new AddressedCopies(gateway, reader, sends::storeCopy);
+    consumers =
+        new ConsumerServices(gateway, brokers, sessions, reader, copies, options.bufferBytes());
 
     dispatcher.setRequestCheck(this::checkNamespace);
     sessions.registerHandlers(dispatcher);
     consumers.registerHandlers(dispatcher);
     new RouteService(gateway, brokers, sessions::recordRoute).registerHandlers(dispatcher);
-    sends =
-        new SendService(
-            gateway, brokers, sessions, reader, producerOptions, pauses, options.bufferBytes());
     sends.registerHandlers(dispatcher);
     new TopicAdminService(gateway, reader).registerHandlers(dispatcher);
     new GroupAdminService(gateway, sessions, reader, consumers).registerHandlers(dispatcher);

@@ -869,6 +869,14 @@ public final class QueueTable implements BrokerComponent {
     context
         .memory()
         .addBytes(MemoryUse.METADATA, computeMetadataBytes(topic) - computeMetadataBytes(previous));
+    // This group may have been added after the deletion, have skipped it, or have forgotten it.
+    if (previous == null
+        && openedPosition > 0
+        && context.log().getFormatVersion() >= FormatVersion.V4
+        && !topic.listRanges(context.groupId()).isEmpty()
+        && metadata.mayHaveDeletedTopic(topic.name())) {
+      endOffsetEpoch(topic);
+    }
     installQueues(topic, openedPosition);
     // A decided move changes the ranges before the version.
     if (previous != null

@@ -3,7 +3,6 @@ package io.pomelo.client.inspection;
 import static io.pomelo.client.DeadLetterAdmin.RESOLVING_GROUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBuf;
 import io.pomelo.client.DeadLetter;
 import io.pomelo.client.DeadLetterAdmin.Resolution;
 import io.pomelo.client.Message;
@@ -19,20 +18,24 @@ import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.TopicNames;
+import io.pomelo.protocol.consumer.AddresseeState;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.UnconvertedQueues;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
 import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.AddressedCopy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +43,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Moves messages between one consumer group's subscriptions and its dead-letter topic. Each
@@ -57,6 +60,8 @@ final class DeadLetterMover {
   private static final int MAX_SUBSCRIPTION_POLLS = 60;
 
   private record QueueName(String topic, int index) {}
+
+  private record Addressee(TopicMetadata topic, AddresseeState state) {}
 
   private final ClusterClient cluster;
 
@@ -133,7 +138,7 @@ final class DeadLetterMover {
           .thenCompose(
               subscriptions ->
                   readsRetryTopic(subscriptions)
-                      ? redeliverCopies(ids, this::listAddressableTopics)
+                      ? redeliverCopies(ids, this::checkAddressees)
                       : redeliverOriginals(ids));
     }
     if (cluster.getRuntime().isSecured()) {
@@ -192,63 +197,67 @@ final class DeadLetterMover {
   /** No filter applies to a copy, and it needs no original. */
   private CompletableFuture<Void> redeliverCopies(
       List<String> ids,
-      Function<List<DeadLetter>, CompletableFuture<List<String>>> addressableTopics) {
+      Function<List<DeadLetter>, CompletableFuture<List<Addressee>>> addresseeReader) {
     return resolveBatches(
         ids,
         /* copiesBodies= */ true,
         deadLetters ->
-            addressableTopics
+            addresseeReader
                 .apply(deadLetters)
                 .thenCompose(
-                    topics ->
+                    addressees ->
                         sendCopies(
                             deadLetters,
                             deadLetter ->
-                                isAddressable(deadLetter, topics)
-                                    ? DeadLetters.createAddressedCopy(consumerGroup, deadLetter)
-                                    : DeadLetters.createRetryCopy(consumerGroup, deadLetter))));
+                                findAddressableTopic(deadLetter, addressees)
+                                    .map(
+                                        topic ->
+                                            DeadLetters.createAddressedCopy(
+                                                consumerGroup, deadLetter, topic))
+                                    .orElseGet(
+                                        () ->
+                                            DeadLetters.createRetryCopy(
+                                                consumerGroup, deadLetter)))));
   }
 
-  /**
-   * Only the retry and dead-letter topics have room for the origin beside the largest properties.
-   */
-  private boolean isAddressable(DeadLetter deadLetter, List<String> addressableTopics) {
-    return addressableTopics.contains(deadLetter.topic())
-        && DeadLetters.fitsAddressedCopy(consumerGroup, deadLetter);
+  private Optional<TopicMetadata> findAddressableTopic(
+      DeadLetter deadLetter, List<Addressee> addressees) {
+    return addressees.stream()
+        .filter(
+            addressee ->
+                addressee.topic().name().equals(deadLetter.topic())
+                    && DeadLetters.isAddressable(
+                        consumerGroup, deadLetter, addressee.topic(), addressee.state()))
+        .map(Addressee::topic)
+        .findAny();
   }
 
-  /** Lists the letters' topics whose members would receive an {@link AddressedCopy}. */
-  private CompletableFuture<List<String>> listAddressableTopics(List<DeadLetter> deadLetters) {
-    List<String> names =
+  /** Describes the group in those of the letters' topics that can have an {@link AddressedCopy}. */
+  private CompletableFuture<List<Addressee>> checkAddressees(List<DeadLetter> deadLetters) {
+    ClusterMetadata metadata = view.getMetadata();
+    // A node of release 0.3 would deliver the copy to every group.
+    if (!metadata.getShards().isEnabled()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return LeaderRequests.mapEach(
         deadLetters.stream()
             .map(DeadLetter::topic)
-            .filter(name -> !name.isEmpty())
             .distinct()
-            .toList();
-    return LeaderRequests.flatMapEach(
-        names,
-        name ->
-            checkAddressee(view.getMetadata().findTopic(name))
-                .thenApply(isAddressable -> isAddressable ? List.of(name) : List.<String>of()));
+            .flatMap(name -> Stream.ofNullable(metadata.findTopic(name)))
+            .filter(topic -> topic.sealedRanges().isEmpty())
+            .toList(),
+        this::checkAddressee);
   }
 
-  private CompletableFuture<Boolean> checkAddressee(@Nullable TopicMetadata topic) {
-    if (topic == null || !topic.sealedRanges().isEmpty()) {
-      return CompletableFuture.completedFuture(false);
-    }
-    Call<Boolean> call =
+  private CompletableFuture<Addressee> checkAddressee(TopicMetadata topic) {
+    Call<AddresseeState> call =
         new Call<>(
             FrameType.CHECK_ADDRESSEE,
             new SubscriptionId(consumerGroup, topic.topicId()),
-            ByteBuf::readBoolean);
+            AddresseeState::decode);
     return LeaderRequests.mapEach(
             topic.listGroupIds(), groupId -> requests.sendRequest(groupId, call))
-        .thenApply(results -> !results.contains(false))
-        .exceptionallyCompose(
-            failure ->
-                LeaderRequests.hasErrorCode(failure, ErrorCode.UNSUPPORTED_REQUEST)
-                    ? CompletableFuture.completedFuture(false)
-                    : CompletableFuture.failedFuture(failure));
+        .thenApply(states -> new Addressee(topic, Collections.max(states)));
   }
 
   private CompletableFuture<Void> redeliverOriginals(List<String> ids) {
@@ -326,17 +335,20 @@ final class DeadLetterMover {
       List<DeadLetter> deadLetters, Throwable failure) {
     List<String> ids =
         deadLetters.stream().map(deadLetter -> deadLetter.copy().messageId()).toList();
-    return listAddressableTopics(deadLetters)
+    return checkAddressees(deadLetters)
         .thenCompose(
-            topics ->
-                (deadLetters.stream().allMatch(deadLetter -> isAddressable(deadLetter, topics))
+            addressees ->
+                (deadLetters.stream()
+                            .allMatch(
+                                deadLetter ->
+                                    findAddressableTopic(deadLetter, addressees).isPresent())
                         ? CompletableFuture.completedFuture(true)
                         : openRetryTopic())
                     .thenCompose(
                         isRead ->
                             isRead
                                 ? redeliverCopies(
-                                    ids, batch -> CompletableFuture.completedFuture(topics))
+                                    ids, batch -> CompletableFuture.completedFuture(addressees))
                                 : LeaderRequests.addAdvice(
                                     CompletableFuture.failedFuture(failure),
                                     "the dead letter is still listed: redeliver it while consumers of the group run, or republish it")));

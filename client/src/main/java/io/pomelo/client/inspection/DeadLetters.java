@@ -7,9 +7,12 @@ import io.pomelo.client.consumer.origin.MessageOrigin;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.TopicNames;
+import io.pomelo.protocol.consumer.AddresseeState;
 import io.pomelo.protocol.inspection.GroupDelivery;
 import io.pomelo.protocol.inspection.HandlerFailure;
 import io.pomelo.protocol.inspection.MessageState;
+import io.pomelo.protocol.metadata.BacklogPolicy;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.AddressedCopy;
 import java.util.Locale;
 import java.util.Map;
@@ -46,13 +49,18 @@ final class DeadLetters {
             : null;
     if (retryOrigin != null) {
       int failureCount = Math.max(retryOrigin.failureCount(), failure.attemptCount());
-      return copyMessage(
-          original,
-          TopicNames.getDeadLetterTopic(consumerGroup),
-          MessageOrigin.getOriginalKey(original.key(), original.properties()),
+      String key = MessageOrigin.getOriginalKey(original.key(), original.properties());
+      Map<String, String> properties =
           retryOrigin
               .withFailure(failureCount, failure.error())
-              .addToProperties(MessageOrigin.removeOriginProperties(original.properties())));
+              .addToProperties(MessageOrigin.removeOriginProperties(original.properties()));
+      MessageOrigin.addQueueIndex(
+          properties,
+          key,
+          TopicNames.isRetryTopic(original.topic())
+              ? MessageOrigin.findQueueIndex(original.properties())
+              : original.queue());
+      return copyMessage(original, TopicNames.getDeadLetterTopic(consumerGroup), key, properties);
     }
     MessageOrigin origin =
         new MessageOrigin(
@@ -62,10 +70,9 @@ final class DeadLetters {
             original.deliverAtMs(),
             failure.attemptCount(),
             failure.error());
-    return copyMessage(
-        original,
-        TopicNames.getDeadLetterTopic(consumerGroup),
-        origin.addToProperties(original.properties()));
+    Map<String, String> properties = origin.addToProperties(original.properties());
+    MessageOrigin.addQueueIndex(properties, original.key(), original.queue());
+    return copyMessage(original, TopicNames.getDeadLetterTopic(consumerGroup), properties);
   }
 
   static Message copyMessage(MessageDetails message, String topic, Map<String, String> properties) {
@@ -138,14 +145,25 @@ final class DeadLetters {
                 .addToProperties(MessageOrigin.removeOriginProperties(properties)));
   }
 
-  /** Like {@link #createRetryCopy}, but the copy passes through the queue of its key. */
-  static Message createAddressedCopy(String consumerGroup, DeadLetter deadLetter) {
+  /**
+   * Like {@link #createRetryCopy}, but the copy passes through the queue of its key. A copy without
+   * a key passes through its original's queue.
+   */
+  static Message createAddressedCopy(
+      String consumerGroup, DeadLetter deadLetter, TopicMetadata topic) {
     MessageDetails copy = deadLetter.copy();
     Map<String, String> stored = RocketMqDeadLetters.resetAttempts(copy.properties());
     MessageOrigin origin =
         Objects.requireNonNull(
             MessageOrigin.fromRetry(stored, copy.messageId(), copy.createdAtMs()));
-    return Message.builder(deadLetter.topic())
+    Message.Builder builder = Message.builder(topic.name());
+    int queueIndex = MessageOrigin.findQueueIndex(stored);
+    if (queueIndex >= 0) {
+      topic.listQueues().stream()
+          .filter(queue -> queue.index() == queueIndex)
+          .forEach(builder::queue);
+    }
+    return builder
         .key(MessageOrigin.getOriginalKey(copy.key(), stored))
         .tag(AddressedCopy.TAG)
         .properties(
@@ -156,9 +174,23 @@ final class DeadLetters {
         .build();
   }
 
-  static boolean fitsAddressedCopy(String consumerGroup, DeadLetter deadLetter) {
+  /**
+   * Returns whether a group in {@code state} can get the letter through {@link
+   * #createAddressedCopy}.
+   */
+  static boolean isAddressable(
+      String consumerGroup, DeadLetter deadLetter, TopicMetadata topic, AddresseeState state) {
+    // A stopped native group may return with release 0.3, and a drop topic may drop its backlog.
+    boolean isStoppedStockGroup =
+        state == AddresseeState.STOPPED
+            && MessageOrigin.fromProperties(deadLetter.copy().properties()) == null
+            && topic.config().backlogPolicy() == BacklogPolicy.REFUSE;
+    if (state != AddresseeState.RUNNING && !isStoppedStockGroup) {
+      return false;
+    }
+    // Only the retry and dead-letter topics have room for the origin beside the largest properties.
     try {
-      createAddressedCopy(consumerGroup, deadLetter);
+      createAddressedCopy(consumerGroup, deadLetter, topic);
       return true;
     } catch (PomeloException e) {
       if (e.getErrorCode() != ErrorCode.LIMIT_EXCEEDED) {

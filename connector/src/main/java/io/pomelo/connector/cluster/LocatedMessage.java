@@ -2,24 +2,36 @@ package io.pomelo.connector.cluster;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.client.cluster.MessageId;
+import io.pomelo.client.consumer.origin.MessageOrigin;
+import io.pomelo.connector.message.DeliveryOrigin;
 import io.pomelo.connector.message.EncodedMessage;
 import io.pomelo.connector.message.RocketMqMessage;
 import io.pomelo.connector.message.StoreLocation;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.inspection.MessageFilter;
+import io.pomelo.protocol.record.AddressedCopy;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
+import org.jspecify.annotations.Nullable;
 
-/** A message that was read from {@code queue}. */
+/**
+ * A message that was read from {@code queue}.
+ *
+ * @param address null unless the record is an {@link AddressedCopy}
+ */
 public record LocatedMessage(
     RocketMqMessage message,
     StoreLocation location,
     long keyHash,
     boolean isTimer,
     MessageId messageId,
-    LocalQueue queue) {
+    LocalQueue queue,
+    @Nullable Address address) {
+  /** The consumer group of a copy, and the native id of its original, which may be empty. */
+  public record Address(String consumerGroup, String originalId) {}
+
   /** Converts the record at {@code index}, which belongs to {@code queue}. */
   public static LocatedMessage fromRecord(
       Gateway gateway, LocalQueue queue, ByteBuf buffer, int index, long offset, long position) {
@@ -27,6 +39,7 @@ public record LocatedMessage(
         gateway.getMessageId(queue.getGroupId(), position).toOriginalId(buffer, index);
     // A moved queue's history has its original position until it is copied.
     int storeGroupId = messageId.position() == position ? messageId.groupId() : queue.getGroupId();
+    String addressee = AddressedCopy.findAddressee(buffer, index);
     long dueAtMs = MessageRecord.getDeliverAtMs(buffer, index);
     return new LocatedMessage(
         RocketMqMessage.fromRecord(
@@ -42,7 +55,13 @@ public record LocatedMessage(
         MessageRecord.getKeyHash(buffer, index),
         dueAtMs != MessageRecord.NOT_DELAYED,
         messageId,
-        queue);
+        queue,
+        addressee == null
+            ? null
+            : new Address(
+                addressee,
+                MessageRecord.getProperties(buffer, index)
+                    .getOrDefault(MessageOrigin.MESSAGE_ID, "")));
   }
 
   /** Converts the current record of {@code entries}, which iterates over {@code buffer}. */
@@ -57,8 +76,28 @@ public record LocatedMessage(
         entries.getPosition());
   }
 
+  /** Encodes the message for a lookup or a transaction's check. */
   public EncodedMessage encodeMessage() {
-    return new EncodedMessage(message, location, keyHash);
+    return new EncodedMessage(message, location, keyHash, null, null);
+  }
+
+  /** Encodes the message for a consumer. */
+  public EncodedMessage encodeDelivery() {
+    return new EncodedMessage(
+        message,
+        location,
+        keyHash,
+        TopicNames.isRetryTopic(location.topic()) ? DeliveryOrigin.ofRetry(message) : getOrigin(),
+        address == null ? null : address.consumerGroup());
+  }
+
+  /** Returns the origin of a message that is not a retry of the group that receives it. */
+  public DeliveryOrigin getOrigin() {
+    return new DeliveryOrigin(
+        location.topic(),
+        location.topicId(),
+        queue.metadata().index(),
+        address == null ? messageId.toString() : address.originalId());
   }
 
   /** Returns this message, or throws PERMISSION_DENIED. */

@@ -32,7 +32,10 @@ public final class MessageReader {
   // Half of what a broker admits, so that bursts wait here instead of being refused there.
   private static final int MAX_CONCURRENT_FETCHES = 64;
 
-  /** The retained messages of a range of offsets that ends before {@code endOffset}. */
+  /**
+   * The retained messages of a range of offsets that ends before {@code endOffset}, including every
+   * group's addressed copies.
+   */
   public record FetchedRange(List<LocatedMessage> messages, long endOffset) {}
 
   private final Gateway gateway;
@@ -123,7 +126,7 @@ public final class MessageReader {
     FetchRequest request =
         new FetchRequest(
             FetchRequest.NO_MEMBERSHIP,
-            0,
+            FetchRequest.ALL_COPIES_EPOCH,
             queue.getQueueId(),
             startOffset,
             endOffset,

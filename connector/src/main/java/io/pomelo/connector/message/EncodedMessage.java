@@ -41,7 +41,21 @@ public final class EncodedMessage {
   private final int propertiesLength;
   private final @Nullable OriginTopic originTopic;
 
-  public EncodedMessage(RocketMqMessage stored, StoreLocation location, long keyHash) {
+  private final @Nullable String addressee;
+
+  /**
+   * Encodes a stored message.
+   *
+   * @param origin null unless a consumer may receive the message
+   * @param addressee null unless the message is a copy for that consumer group alone
+   */
+  public EncodedMessage(
+      RocketMqMessage stored,
+      StoreLocation location,
+      long keyHash,
+      @Nullable DeliveryOrigin origin,
+      @Nullable String addressee) {
+    this.addressee = addressee;
     checkTopicLength(location.topic());
     boolean isRetry = TopicNames.isRetryTopic(location.topic());
     RocketMqMessage message = isRetry ? stored.toDeliveredRetry() : stored;
@@ -50,10 +64,7 @@ public final class EncodedMessage {
     Envelope envelope = message.getEnvelope();
     byte[] body = message.getBody();
     byte[] topic = location.topic().getBytes(UTF_8);
-    byte[] properties =
-        MessageProperties.encodeForDelivery(
-            message.getProperties(),
-            isRetry ? originTopic : new OriginTopic(location.topic(), location.topicId()));
+    byte[] properties = MessageProperties.encodeForDelivery(message.getProperties(), origin);
     offset = location.offset();
     recordId = location.position();
     storedAtMs = location.storedAtMs();
@@ -99,6 +110,11 @@ public final class EncodedMessage {
   /** Returns whether this is a retry whose topic was deleted and created again. */
   public boolean isOfReplacedTopic(ClusterMetadata metadata) {
     return originTopic != null && originTopic.isReplacedIn(metadata);
+  }
+
+  /** Returns the only consumer group that may receive this message, or null if all may. */
+  public @Nullable String getAddressee() {
+    return addressee;
   }
 
   public long getOffset() {

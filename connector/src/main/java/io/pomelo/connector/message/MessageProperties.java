@@ -3,7 +3,6 @@ package io.pomelo.connector.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBufUtil;
-import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -24,12 +23,6 @@ public final class MessageProperties {
   public static final String CHECK_IMMUNITY_SECONDS = "CHECK_IMMUNITY_TIME_IN_SECONDS";
   public static final String RETRY_TOPIC = "RETRY_TOPIC";
   public static final String ORIGIN_MESSAGE_ID = "ORIGIN_MESSAGE_ID";
-
-  /**
-   * The {@code OriginTopic} of a delivered message, which returns in a copy that its consumer
-   * makes.
-   */
-  public static final String DELIVERED_TOPIC = "POMELO_TOPIC";
 
   public static final String CHECK_COUNT = "TRANSACTION_CHECK_TIMES";
   public static final String REPLY_TO_CLIENT = "REPLY_TO_CLIENT";
@@ -61,23 +54,23 @@ public final class MessageProperties {
 
   /**
    * Encodes {@code properties} behind what a broker adds to each message, if that fits. They
-   * override it, except for {@link #DELIVERED_TOPIC}.
+   * override it, except for {@link DeliveryOrigin#PROPERTY}.
    */
-  static byte[] encodeForDelivery(Map<String, String> properties, @Nullable OriginTopic topic) {
+  static byte[] encodeForDelivery(Map<String, String> properties, @Nullable DeliveryOrigin origin) {
     Map<String, String> stored = properties;
-    if (stored.containsKey(DELIVERED_TOPIC)) {
+    if (stored.containsKey(DeliveryOrigin.PROPERTY)) {
       stored = new LinkedHashMap<>(properties);
-      stored.remove(DELIVERED_TOPIC);
+      stored.remove(DeliveryOrigin.PROPERTY);
     }
     byte[] encoded = encodeProperties(stored);
-    byte[] topicEntry =
-        topic == null
+    byte[] originEntry =
+        origin == null
             ? new byte[0]
-            : (DELIVERED_TOPIC + '\1' + topic.formatProperty() + '\2').getBytes(UTF_8);
-    int length = BROKER_PROPERTIES.length + topicEntry.length + encoded.length;
+            : encodeProperties(Map.of(DeliveryOrigin.PROPERTY, origin.formatProperty()));
+    int length = BROKER_PROPERTIES.length + originEntry.length + encoded.length;
     return length > MAX_ENCODED_BYTES
         ? encoded
-        : ByteBuffer.allocate(length).put(BROKER_PROPERTIES).put(topicEntry).put(encoded).array();
+        : ByteBuffer.allocate(length).put(BROKER_PROPERTIES).put(originEntry).put(encoded).array();
   }
 
   /** Throws LIMIT_EXCEEDED if {@code properties} are too long for the text form. */

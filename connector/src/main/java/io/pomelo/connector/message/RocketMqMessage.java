@@ -12,6 +12,7 @@ import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.connector.request.RefusalException;
 import io.pomelo.connector.request.RefusalException.Reason;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.record.AddressedCopy;
 import io.pomelo.protocol.record.MessageRecord;
 import java.time.Instant;
 import java.util.AbstractList;
@@ -42,17 +43,19 @@ public final class RocketMqMessage {
 
   /**
    * Converts the native record at {@code index}, which has the id {@code messageId}. A retry shows
-   * the id of its original instead.
+   * the id of its original instead, and an {@link AddressedCopy} becomes its original.
    */
   public static RocketMqMessage fromRecord(
       ByteBuf buffer, int index, MessageId messageId, boolean isRetry) {
     Map<String, String> properties = MessageRecord.getProperties(buffer, index);
-    String originalId = isRetry ? properties.get(MessageOrigin.MESSAGE_ID) : null;
+    String tag = MessageRecord.getTag(buffer, index);
+    boolean isAddressed = AddressedCopy.findAddressee(tag, properties) != null;
+    String originalId = isRetry || isAddressed ? properties.get(MessageOrigin.MESSAGE_ID) : null;
     return fromNative(
         () -> originalId == null ? messageId.toString() : originalId,
         MessageRecord.getKey(buffer, index),
-        MessageRecord.getTag(buffer, index),
-        properties,
+        AddressedCopy.getOriginalTag(tag, properties),
+        isAddressed ? MessageOrigin.removeOriginProperties(properties) : properties,
         MessageRecord.getCreatedAtMs(buffer, index),
         MessageRecord.getBody(buffer, index));
   }
@@ -156,7 +159,7 @@ public final class RocketMqMessage {
    * Returns the copy to store after a consumer has failed to handle this message of {@code topic}.
    * The message may be a forwarded retry or a dead letter, whose properties name another original.
    */
-  public RocketMqMessage createRetryCopy(String topic, int failureCount) {
+  RocketMqMessage createRetryCopy(String topic, int failureCount) {
     Map<String, String> copied = MessageOrigin.escapeOriginProperties(properties);
     if (!topic.isEmpty()) {
       copied.put(MessageProperties.RETRY_TOPIC, topic);
@@ -167,14 +170,6 @@ public final class RocketMqMessage {
         new Envelope(envelope.bornAtMs(), envelope.bornHost(), envelope.flag(), failureCount),
         copied,
         body);
-  }
-
-  /** Records the native id of this copy's original, unless that is null. */
-  public RocketMqMessage setOriginalId(@Nullable String messageId) {
-    if (messageId != null) {
-      properties.put(MessageOrigin.MESSAGE_ID, messageId);
-    }
-    return this;
   }
 
   /** Returns the original topic of this stored retry, or an empty string. */

@@ -33,12 +33,17 @@ class RetryIdTest {
     RocketMqMessage failed =
         RocketMqMessage.fromNative(() -> "unique-key", "", "", Map.of(), 0, new byte[0]);
 
-    RocketMqMessage ownCopy = failed.createRetryCopy("orders", 1);
-    RocketMqMessage sentBack = failed.createRetryCopy("orders", 1).setOriginalId("original");
+    DeliveryOrigin origin = new DeliveryOrigin("orders", 3, 5, "original");
+    Map<String, String> delivered = Map.of(DeliveryOrigin.PROPERTY, origin.formatProperty());
 
-    assertThat(Stream.of(ownCopy, sentBack))
+    assertThat(
+            Stream.of(
+                origin,
+                DeliveryOrigin.ofOwnCopy("orders", delivered),
+                DeliveryOrigin.ofOwnCopy("payments", delivered)))
+        .map(source -> source.createCopy(failed, 1))
         .map(copy -> MessageOrigin.fromRetry(copy.getProperties(), "copy", 0).messageId())
-        .containsExactly("unique-key", "original");
+        .containsExactly("original", "original", "unique-key");
   }
 
   private static RocketMqMessage convertCopy(boolean isRetry) {

@@ -8,7 +8,9 @@ import apache.rocketmq.v2.Code;
 import apache.rocketmq.v2.HeartbeatRequest;
 import apache.rocketmq.v2.Message;
 import apache.rocketmq.v2.NotifyClientTerminationRequest;
+import apache.rocketmq.v2.SystemProperties;
 import io.pomelo.client.AdminClient;
+import io.pomelo.client.DeadLetterAdmin;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.connector.settings.GroupSettings;
 import io.pomelo.grpctests.StockClients;
@@ -108,6 +110,36 @@ class DeliveryAttemptTest extends RawConsumerScenario {
     List<String> laterBodies =
         List.copyOf(bodies).stream().dropWhile("paid"::equals).filter("paid"::equals).toList();
     assertThat(laterBodies).hasSizeLessThanOrEqualTo(1);
+  }
+
+  /** A poll loads the body again, since the first one does not fit the member's buffer. */
+  @Test
+  void redeliveredDeadLetterPrecedesItsKeysNextMessageInItsQueue() {
+    createGroup(clients.group, true, 16);
+    DeadLetterAdmin deadLetters = nativeClient.newAdminClient().getDeadLetters();
+    String id =
+        sendMessage(buildMessage(clients.topic).key("key").tag("paid").body(new byte[2 << 20]));
+    RawConsumer consumer = startConsumer(0);
+    SystemProperties original = consumer.receiveMessage().getSystemProperties();
+    String letterId = deadLetters.addDeadLetter(clients.group, id);
+
+    deadLetters.resolveDeadLetters(
+        clients.group, List.of(letterId), DeadLetterAdmin.Resolution.REDELIVER);
+    sendMessage("key", "shipped");
+
+    Message copy = consumer.receiveMessage();
+    SystemProperties properties = copy.getSystemProperties();
+    assertThat(
+            List.of(
+                properties.getMessageId(),
+                properties.getTag(),
+                properties.getQueueId(),
+                properties.getQueueOffset()))
+        .isEqualTo(List.of(id, "paid", original.getQueueId(), original.getQueueOffset() + 1));
+    assertThat(copy.getBody().size()).isEqualTo(2 << 20);
+    assertThat(consumer.pollMessages()).as("messages beside the outstanding copy").isEmpty();
+    awaitAssertion(() -> assertThat(consumer.acknowledgeMessage(copy)).isEqualTo(Code.OK));
+    assertThat(consumer.receiveBody()).isEqualTo("shipped");
   }
 
   @Test

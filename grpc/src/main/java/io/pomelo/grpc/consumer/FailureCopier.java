@@ -6,6 +6,7 @@ import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.consumer.origin.MessageOrigin;
 import io.pomelo.client.consumer.origin.RocketMqCopies;
 import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.message.DeliveryOrigin;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
 import io.pomelo.connector.producer.FailureCopies;
@@ -110,9 +111,12 @@ final class FailureCopier {
 
   private static RocketMqMessage createCopy(
       Offer offer, ReceivedMessage received, int failureCount) {
-    return Offer.convertMessage(received, true)
-        .createRetryCopy(offer.getName().topic(), failureCount)
-        .setOriginalId(received.getMessageId());
+    return new DeliveryOrigin(
+            offer.getName().topic(),
+            DeliveryOrigin.UNKNOWN,
+            received.getQueueIndex(),
+            received.getMessageId())
+        .createCopy(Offer.convertMessage(received, true), failureCount);
   }
 
   private Message buildRetry(

@@ -38,6 +38,12 @@ public record FetchRequest(
   /** The membership id of a reader without a consumer group. */
   public static final long NO_MEMBERSHIP = 0;
 
+  /**
+   * With {@link #NO_MEMBERSHIP}, this epoch of a fetch or of a stream's queue also selects the
+   * addressed copies of every consumer group. Any other makes them gaps.
+   */
+  public static final int ALL_COPIES_EPOCH = 1;
+
   public FetchRequest(
       long membershipId,
       int epoch,

@@ -252,6 +252,12 @@ public final class ClusterMetadata implements Encodable {
     return topic;
   }
 
+  /** Returns false if the tombstones are complete, and none has {@code name}. */
+  public boolean mayHaveDeletedTopic(String name) {
+    return historyStartVersion > 0
+        || tombstones.stream().anyMatch(tombstone -> tombstone.name().equals(name));
+  }
+
   public int getTopicCount() {
     return topics.getTopicCount();
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.compatibility.TestCluster;
+import io.pomelo.connector.message.DeliveryOrigin;
 import java.beans.Introspector;
 import java.beans.PropertyDescriptor;
 import java.io.InputStream;
@@ -99,9 +100,8 @@ class FieldParityTest extends Scenario {
     SendResult result = startProducer(producer).sendMessageInTransaction(createFullMessage(), null);
     awaitAssertion(() -> assertThat(checkCount).hasPositiveValue());
     MessageExt delivery = readTopic(topic, 1).getFirst();
-    if (TestCluster.isPomelo()
-        && !delivery.getBrokerName().equals(result.getMessageQueue().getBrokerName())) {
-      // The hash of the half message has selected another broker group, which the offset must name.
+    if (TestCluster.isPomelo()) {
+      // The offset names the half message's broker group, since its decision can go to another.
       assertThat("group-" + (-2 - result.getQueueOffset())).isEqualTo(delivery.getBrokerName());
       result.setQueueOffset(-1);
     }
@@ -170,6 +170,13 @@ class FieldParityTest extends Scenario {
       case byte[] bytes -> bytes.length + " bytes";
       case Collection<?> elements -> elements.size() + " elements";
       case SocketAddress _ -> "ADDRESS";
+      case String origin
+          when path.endsWith(DeliveryOrigin.PROPERTY) || path.contains("pomelo.origin.") ->
+          origin
+              .replace(topic, "TOPIC")
+              .replace(group, "GROUP")
+              .replaceAll("\\p{XDigit}{8}-\\d+-\\d+", "ID")
+              .replaceAll("\\d+", "N");
       default ->
           path.matches(
                   ".*(CLUSTER|brokerName|storeSize|commitLogOffset|TransactionOffset|recallHandle|HostString|HostNameString)")

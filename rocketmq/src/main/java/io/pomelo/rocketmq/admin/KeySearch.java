@@ -2,6 +2,7 @@ package io.pomelo.rocketmq.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.inspection.AsyncLoop;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.connector.cluster.Gateway;
@@ -16,6 +17,7 @@ import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -72,7 +74,9 @@ final class KeySearch {
   /** These lie outside the time range, but can have timers and transactions with a time in it. */
   private final ArrayDeque<Window> deferredWindows = new ArrayDeque<>();
 
-  private final Map<Long, Match> matchesByPosition = new TreeMap<>();
+  private final Map<MessageId, Match> matchesById =
+      new TreeMap<>(
+          Comparator.comparingLong(MessageId::position).thenComparingInt(MessageId::groupId));
   private long resultBytes;
 
   KeySearch(Gateway gateway, MessageReader reader, RemotingRequest request) {
@@ -123,7 +127,7 @@ final class KeySearch {
 
   private CompletableFuture<Boolean> scanNextWindow() {
     ArrayDeque<Window> source = windows.isEmpty() ? deferredWindows : windows;
-    boolean isExtra = !matchesByPosition.isEmpty() && (isUniqueKey || windows.isEmpty());
+    boolean isExtra = !matchesById.isEmpty() && (isUniqueKey || windows.isEmpty());
     if (source.isEmpty()
         || isFull()
         || hasExceeded(isExtra ? MAX_EXTRA_SCAN_SECONDS : MAX_SCAN_SECONDS)) {
@@ -180,12 +184,13 @@ final class KeySearch {
       StoreLocation location = candidate.location();
       addOrderKey(candidate.message());
       if (!isFull()
+          && candidate.address() == null
           && hasKey(candidate.message())
           && location.storedAtMs() >= fromMs
           && location.storedAtMs() < toMs
-          && !matchesByPosition.containsKey(location.position())) {
+          && !matchesById.containsKey(candidate.messageId())) {
         Match match = new Match(candidate, row.offsetBase());
-        matchesByPosition.put(location.position(), match);
+        matchesById.put(candidate.messageId(), match);
         resultBytes += match.encodeMatch().length;
       }
     }
@@ -211,12 +216,12 @@ final class KeySearch {
   }
 
   private boolean isFull() {
-    return matchesByPosition.size() >= maxCount || resultBytes >= MAX_RESULT_BYTES;
+    return matchesById.size() >= maxCount || resultBytes >= MAX_RESULT_BYTES;
   }
 
   /** Returns why messages that the request asks for may be missing, or null if none is. */
   private @Nullable String findIncompleteCause() {
-    if (matchesByPosition.size() >= Math.max(1, requestedCount)) {
+    if (matchesById.size() >= Math.max(1, requestedCount)) {
       return null;
     }
     if (isFull()) {
@@ -235,7 +240,7 @@ final class KeySearch {
             ? ""
             : "the search is incomplete, because %s; narrow the time range, or use 'pomelo message find'"
                 .formatted(cause);
-    if (matchesByPosition.isEmpty()) {
+    if (matchesById.isEmpty()) {
       return cause == null
           ? RemotingResponse.ofError(
               ResponseCode.QUERY_NOT_FOUND, "no message has key '" + key + "'")
@@ -243,7 +248,7 @@ final class KeySearch {
               ResponseCode.SYSTEM_ERROR, "key '" + key + "' was not found, but " + remark);
     }
     if (cause != null) {
-      matchesByPosition
+      matchesById
           .values()
           .forEach(
               match -> match.message().message().getProperties().put(INCOMPLETE_PROPERTY, "true"));
@@ -256,6 +261,6 @@ final class KeySearch {
             Long.toString(gateway.getWallTimeMs()),
             "indexLastUpdatePhyoffset",
             "0"),
-        matchesByPosition.values().stream().map(Match::encodeMatch).toList());
+        matchesById.values().stream().map(Match::encodeMatch).toList());
   }
 }

@@ -27,6 +27,7 @@ public final class ConsumerServices {
       BrokerDirectory brokers,
       SessionRegistry sessions,
       MessageReader reader,
+      AddressedCopies copies,
       long cacheBytes) {
     BroadcastStarts broadcastStarts = new BroadcastStarts(gateway, reader);
     offsets =
@@ -35,7 +36,8 @@ public final class ConsumerServices {
     assignments = new AssignmentService(gateway, sessions);
     locks = new LockService(gateway, sessions, offsets);
     pulls =
-        new PullService(gateway, sessions, reader, offsets, broadcastStarts, brokers, cacheBytes);
+        new PullService(
+            gateway, sessions, reader, offsets, broadcastStarts, brokers, copies, cacheBytes);
     offsets.setResetListener(pulls::wakePulls);
   }
 

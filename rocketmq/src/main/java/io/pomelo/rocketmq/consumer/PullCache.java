@@ -116,7 +116,11 @@ final class PullCache implements NodeListener {
       }
       tail = new QueueTail(queue, offsets.endOffset());
       tailsByQueueId.put(queue.getQueueId(), tail);
-      updateStream(List.of(), List.of(new StreamQueue(queue.getQueueId(), 0, offsets.endOffset())));
+      updateStream(
+          List.of(),
+          List.of(
+              new StreamQueue(
+                  queue.getQueueId(), FetchRequest.ALL_COPIES_EPOCH, offsets.endOffset())));
       verifyTail(tail);
       sweepTask.ensureScheduled();
     }
@@ -226,7 +230,7 @@ final class PullCache implements NodeListener {
       if (entries.isRecord()) {
         addMessage(
             tail,
-            LocatedMessage.fromEntry(gateway, tail.getQueue(), body, entries).encodeMessage());
+            LocatedMessage.fromEntry(gateway, tail.getQueue(), body, entries).encodeDelivery());
       }
       tail.setEndOffset(entries.getEndOffset());
       tail.drainWaitingPulls(wokenPulls::add);

@@ -32,12 +32,14 @@ final class PullFilters {
 
   private final Gateway gateway;
   private final SessionRegistry sessions;
+  private final AddressedCopies copies;
   private final Map<FilterExpression, TopicFilter> filters = new HashMap<>();
   private final Source declaredTags = pull -> findDeclaredFilter(pull, true);
   private final Source declaredCondition = pull -> findDeclaredFilter(pull, false);
   private long cachedCharacterCount;
 
-  PullFilters(Gateway gateway, SessionRegistry sessions) {
+  PullFilters(Gateway gateway, SessionRegistry sessions, AddressedCopies copies) {
+    this.copies = copies;
     this.gateway = gateway;
     this.sessions = sessions;
   }
@@ -72,8 +74,7 @@ final class PullFilters {
             request.getString("expressionType", ""), request.getString("subscription", ""));
     if (hasExpression(request)) {
       TopicFilter filter = compileFilter(expression);
-      long conditionLength = getConditionLength(expression);
-      return pull -> addReservations(pull, filter, conditionLength);
+      return pull -> createFilter(pull, expression, filter);
     }
     return expression.isTagType() ? declaredTags : declaredCondition;
   }
@@ -83,16 +84,24 @@ final class PullFilters {
     SubscriptionData subscription = findSubscription(pull);
     if (subscription != null && subscription.subVersion() >= version) {
       FilterExpression expression = subscription.toExpression();
-      return addReservations(pull, compileFilter(expression), getConditionLength(expression));
+      return createFilter(pull, expression, compileFilter(expression));
     }
     // The client compares tags itself, so it need not wait up to 30 s for its next heartbeat.
     if (isTagType) {
-      return addReservations(pull, TopicFilter.ALL, 0);
+      return copies.extendFilter(pull, addReservations(pull, TopicFilter.ALL, 0), null);
     }
     throw new RemotingException(
         ResponseCode.SUBSCRIPTION_NOT_LATEST,
         "no heartbeat has declared version %d of the filter of topic '%s'"
             .formatted(version, pull.getQueue().topic().name()));
+  }
+
+  /** A client evaluates only tags itself. */
+  private PullFilter createFilter(Pull pull, FilterExpression expression, TopicFilter compiled) {
+    return copies.extendFilter(
+        pull,
+        addReservations(pull, compiled, getConditionLength(expression)),
+        expression.isTagType() ? compiled : TopicFilter.ALL);
   }
 
   private static @Nullable SubscriptionData findSubscription(Pull pull) {

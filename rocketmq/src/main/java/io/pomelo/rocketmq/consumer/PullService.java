@@ -27,7 +27,6 @@ import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.SessionRegistry;
-import io.pomelo.rocketmq.session.TopicFilter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -92,6 +91,7 @@ final class PullService {
       OffsetService offsets,
       BroadcastStarts broadcastStarts,
       BrokerDirectory brokers,
+      AddressedCopies copies,
       long cacheBytes) {
     this.broadcastStarts = broadcastStarts;
     this.gateway = gateway;
@@ -102,7 +102,7 @@ final class PullService {
     balancer = new PullBalancer(gateway, brokers);
     backlog = new PullBacklog(gateway);
     confirmedOffsets = new ConfirmedOffsets(gateway);
-    filters = new PullFilters(gateway, sessions);
+    filters = new PullFilters(gateway, sessions, copies);
     evaluator = new FilterEvaluator(gateway.getRuntime());
     maxPullCount = cacheBytes / CACHE_BYTES_PER_PULL;
     cacheBudget = new PullCache.Budget(cacheBytes);
@@ -458,9 +458,7 @@ final class PullService {
     long offset = pull.getOffset();
     if (offset < queue.endOffset()) {
       int count =
-          pull.getFilter().delivered().equals(TopicFilter.ALL)
-              ? pull.getMaxCount()
-              : Pull.MAX_EXAMINED_COUNT;
+          pull.getFilter().delivered().selectsAll() ? pull.getMaxCount() : Pull.MAX_EXAMINED_COUNT;
       long endOffset = Math.min(queue.endOffset(), Math.max(offset, queue.startOffset()) + count);
       return reader
           .fetchExactRange(pull.getQueue(), offset, endOffset, pull.getMaxBytes())
@@ -505,7 +503,7 @@ final class PullService {
   private CompletableFuture<List<byte[]>> takeFetchedMessages(Pull pull, FetchedRange range) {
     return evaluator.takeMessages(
         pull,
-        range.messages().stream().map(LocatedMessage::encodeMessage).toList(),
+        range.messages().stream().map(LocatedMessage::encodeDelivery).toList(),
         range.endOffset());
   }
 

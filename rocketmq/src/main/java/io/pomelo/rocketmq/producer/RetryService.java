@@ -2,7 +2,6 @@ package io.pomelo.rocketmq.producer;
 
 import io.pomelo.client.Message;
 import io.pomelo.client.SendResult;
-import io.pomelo.client.consumer.origin.MessageOrigin;
 import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.client.producer.BatchingProducer;
 import io.pomelo.client.producer.SendDeadline;
@@ -10,6 +9,7 @@ import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocatedMessage;
 import io.pomelo.connector.cluster.MessageReader;
 import io.pomelo.connector.cluster.RetryTopicWait;
+import io.pomelo.connector.message.DeliveryOrigin;
 import io.pomelo.connector.message.DueTimes;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
@@ -44,11 +44,7 @@ final class RetryService {
 
   /** A consumer adds these to its own copy only, so a copy from a send-back lacks them. */
   private static final Set<String> CLIENT_PROPERTIES =
-      Set.of(
-          CONSUME_START_TIME,
-          MessageProperties.DELIVERED_TOPIC,
-          "RECONSUME_TIME",
-          "MAX_RECONSUME_TIMES");
+      Set.of(CONSUME_START_TIME, "RECONSUME_TIME", "MAX_RECONSUME_TIMES");
 
   /** The migration sets this, so that a retry keeps the due time that it had in RocketMQ. */
   private static final String RETRY_DUE_TIME = "POMELO_RETRY_DUE_MS";
@@ -102,17 +98,12 @@ final class RetryService {
     RocketMqMessage message = failed.message();
     int failureCount = message.getEnvelope().reconsumeCount() + 1;
     String topic = failed.location().topic();
-    if (topic.equals(TopicNames.getRetryTopic(group)) && !message.getRetriedTopic().isEmpty()) {
-      return new Copy(
-          message
-              .toDeliveredRetry()
-              .createRetryCopy(message.getRetriedTopic(), failureCount)
-              .setOriginalId(message.getProperties().get(MessageOrigin.MESSAGE_ID)),
-          message.findOriginTopic());
-    }
+    boolean isRetry =
+        topic.equals(TopicNames.getRetryTopic(group)) && !message.getRetriedTopic().isEmpty();
+    DeliveryOrigin origin = isRetry ? DeliveryOrigin.ofRetry(message) : failed.getOrigin();
     return new Copy(
-        message.createRetryCopy(topic, failureCount).setOriginalId(failed.messageId().toString()),
-        new OriginTopic(topic, failed.location().topicId()));
+        origin.createCopy(isRetry ? message.toDeliveredRetry() : message, failureCount),
+        origin.findTopic());
   }
 
   /**
@@ -142,10 +133,10 @@ final class RetryService {
             : message.getEnvelope().reconsumeCount();
     int maxReconsumeCount =
         isRepetition ? (isOrderly ? 0 : Integer.MAX_VALUE) : send.maxReconsumeCount();
-    RocketMqMessage copy = message.createRetryCopy(topic, failureCount);
+    DeliveryOrigin delivery = DeliveryOrigin.ofOwnCopy(topic, properties);
+    RocketMqMessage copy = delivery.createCopy(message, failureCount);
     copy.getProperties().keySet().removeAll(CLIENT_PROPERTIES);
-    OriginTopic deliveredTopic =
-        OriginTopic.parseProperty(topic, properties.get(MessageProperties.DELIVERED_TOPIC));
+    OriginTopic deliveredTopic = delivery.findTopic();
     return (failureCount > maxReconsumeCount || deliveredTopic != null
             ? CompletableFuture.completedFuture(Optional.ofNullable(deliveredTopic))
             : loadOriginTopic(topic))

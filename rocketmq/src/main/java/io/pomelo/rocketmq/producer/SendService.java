@@ -1,5 +1,6 @@
 package io.pomelo.rocketmq.producer;
 
+import io.pomelo.client.Message;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.SendRefusedException;
 import io.pomelo.client.cluster.MessageId;
@@ -15,6 +16,7 @@ import io.pomelo.connector.message.HostAddress;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
 import io.pomelo.connector.message.StoreLocation;
+import io.pomelo.connector.producer.FailureCopies;
 import io.pomelo.connector.producer.PauseDetector;
 import io.pomelo.connector.producer.RecallRelay;
 import io.pomelo.connector.producer.RemotingSender;
@@ -89,6 +91,11 @@ public final class SendService {
     dispatcher.registerHandler(RequestCode.RECALL_MESSAGE, this::handleRecall);
     dispatcher.registerHandler(RequestCode.END_TRANSACTION, transactions::handleDecision);
     dispatcher.registerHandler(RequestCode.CONSUMER_SEND_MSG_BACK, retries::handleSendBack);
+  }
+
+  /** Stores a message of a retry or dead-letter topic, which is created if necessary. */
+  public CompletableFuture<?> storeCopy(Message copy) {
+    return FailureCopies.storeCopy(gateway, copy.getTopic(), () -> producer.sendAsync(copy));
   }
 
   /** Returns whether a client that has sent a message is connected. */

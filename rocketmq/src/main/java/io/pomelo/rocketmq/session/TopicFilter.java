@@ -15,6 +15,11 @@ public interface TopicFilter {
 
   boolean matches(EncodedMessage message);
 
+  /** Returns whether every message matches that is not addressed to another group. */
+  default boolean selectsAll() {
+    return equals(ALL);
+  }
+
   /** Compiles {@code expression}, or throws SUBSCRIPTION_PARSE_FAILED. */
   static TopicFilter parse(FilterExpression expression) {
     if (expression.isTagType()) {

@@ -72,7 +72,7 @@ public final class FetchService {
     health.checkAvailability();
     TagFilter tagFilter =
         fetch.membershipId() == FetchRequest.NO_MEMBERSHIP
-            ? TagFilter.ALL
+            ? TagFilter.ofReader(fetch.epoch())
             : getAssignmentFilter(fetch);
     if (queueTable.findTopic(fetch.queueId()) == null) {
       throw new PomeloException(

@@ -255,7 +255,7 @@ public final class StreamService implements AssignmentListener {
         stream.fail(ErrorCode.TOPIC_NOT_FOUND, "the replica has no queue " + queue.queueId());
         return;
       }
-      stream.addQueue(queue.queueId(), queue.offset(), TagFilter.ALL);
+      stream.addQueue(queue.queueId(), queue.offset(), TagFilter.ofReader(queue.epoch()));
     }
   }
 

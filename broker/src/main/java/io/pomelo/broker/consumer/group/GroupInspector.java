@@ -12,6 +12,7 @@ import io.pomelo.broker.consumer.state.TopicQueues;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.AddresseeState;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.inspection.BlockingMessage;
@@ -90,8 +91,9 @@ final class GroupInspector {
         (request, id) -> {
           Subscription subscription = directory.findSubscription(id);
           request.sendResponse(
-              body ->
-                  body.writeBoolean(subscription != null && subscription.acceptsAddressedCopies()));
+              subscription == null
+                  ? AddresseeState.NO_SUBSCRIPTION
+                  : subscription.getAddresseeState());
         });
   }
 

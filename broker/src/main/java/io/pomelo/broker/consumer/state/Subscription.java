@@ -1,12 +1,12 @@
 package io.pomelo.broker.consumer.state;
 
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.consumer.AddresseeState;
 import io.pomelo.protocol.consumer.AssignmentId;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.memory.MemoryUse;
-import io.pomelo.protocol.record.AddressedCopy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -116,13 +116,13 @@ public final class Subscription {
     updateAccounting();
   }
 
-  /**
-   * Returns whether there are members, and all would restore the original of an {@link
-   * AddressedCopy}.
-   */
-  public boolean acceptsAddressedCopies() {
-    return !members.isEmpty()
-        && members.stream().allMatch(member -> member.obeysKeyLeases() && !member.isRunByNode());
+  public AddresseeState getAddresseeState() {
+    if (!members.stream().allMatch(Member::obeysKeyLeases)) {
+      return AddresseeState.OUTDATED_MEMBER;
+    }
+    return members.isEmpty() && getSelfAssignment().getMemberCount() == 0
+        ? AddresseeState.STOPPED
+        : AddresseeState.RUNNING;
   }
 
   public boolean hasKeyLeases() {

@@ -4,21 +4,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.record.AddressedCopy;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The tags that a subscription receives. Immutable. */
 public final class TagFilter {
   public static final TagFilter ALL = new TagFilter(List.of(), "");
 
+  private static final TagFilter ALL_WITH_COPIES = new TagFilter(List.of(), null);
+
   private final List<String> tags;
   private final int[] sortedHashes;
 
-  /** Whose {@link AddressedCopy} records pass; empty for a reader. */
-  private final String consumerGroup;
+  /** Whose {@link AddressedCopy} records pass; empty for nobody's, and null for everybody's. */
+  private final @Nullable String consumerGroup;
 
-  private TagFilter(List<String> tags, String consumerGroup) {
+  private TagFilter(List<String> tags, @Nullable String consumerGroup) {
     this.consumerGroup = consumerGroup;
     this.tags = tags;
     sortedHashes =
@@ -27,6 +31,11 @@ public final class TagFilter {
 
   static TagFilter of(List<String> tags) {
     return tags.isEmpty() ? ALL : new TagFilter(tags, "");
+  }
+
+  /** Returns the filter of a request without a membership. */
+  public static TagFilter ofReader(int epoch) {
+    return epoch == FetchRequest.ALL_COPIES_EPOCH ? ALL_WITH_COPIES : ALL;
   }
 
   TagFilter withConsumerGroup(String name) {
@@ -40,7 +49,9 @@ public final class TagFilter {
   /** Returns whether the record at {@code index} is a copy for another consumer group. */
   public boolean excludesRecord(ByteBuf buffer, int index) {
     String addressee = AddressedCopy.findAddressee(buffer, index);
-    return addressee != null && (consumerGroup.isEmpty() || !addressee.equals(consumerGroup));
+    return addressee != null
+        && consumerGroup != null
+        && (consumerGroup.isEmpty() || !addressee.equals(consumerGroup));
   }
 
   /** Returns whether a message with this tag hash may have one of the tags. */

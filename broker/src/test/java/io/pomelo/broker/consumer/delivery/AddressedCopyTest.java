@@ -7,6 +7,7 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.consumer.TestEntry;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.broker.consumer.TestStream;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -39,6 +40,17 @@ class AddressedCopyTest {
     assertThat(openStream("later", List.of()).takeBodies()).containsExactly("first", "ordinary");
     assertThat(TestEntry.fetchEntries(fixture, FetchRequest.withoutGroup(0, 1, 1000)))
         .containsExactly(TestEntry.ofGap(0, 1, 2), TestEntry.ofRecord(0, 2, "ordinary"));
+    FetchRequest connectorFetch =
+        new FetchRequest(
+            FetchRequest.NO_MEMBERSHIP,
+            FetchRequest.ALL_COPIES_EPOCH,
+            0,
+            1,
+            2,
+            KeyHash.NO_KEY,
+            1000);
+    assertThat(TestEntry.fetchEntries(fixture, connectorFetch))
+        .containsExactly(TestEntry.ofRecord(0, 1, "copy"));
   }
 
   private TestStream openStream(String consumerGroup, List<String> tags) {

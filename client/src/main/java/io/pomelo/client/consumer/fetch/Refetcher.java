@@ -120,7 +120,7 @@ public final class Refetcher {
     replicas.fetchEntries(
         new FetchRequest(
             FetchRequest.NO_MEMBERSHIP,
-            0,
+            FetchRequest.ALL_COPIES_EPOCH,
             queue.getQueueId(),
             message.getOffset(),
             message.getOffset() + 1,
@@ -151,7 +151,13 @@ public final class Refetcher {
   public void findPosition(int queueId, long offset, LongConsumer resultHandler) {
     replicas.fetchEntries(
         new FetchRequest(
-            FetchRequest.NO_MEMBERSHIP, 0, queueId, offset, offset + 1, KeyHash.NO_KEY, 1),
+            FetchRequest.NO_MEMBERSHIP,
+            FetchRequest.ALL_COPIES_EPOCH,
+            queueId,
+            offset,
+            offset + 1,
+            KeyHash.NO_KEY,
+            1),
         buffer -> {
           DeliveryEntries entries = new DeliveryEntries(buffer);
           if (entries.readNext() && entries.isRecord()) {

@@ -36,6 +36,9 @@ public record MessageOrigin(
   /** The native id of the original. Every kind of consumer writes it into its copies. */
   public static final String MESSAGE_ID = PREFIX + "message_id";
 
+  /** The index of the original's queue, which orders the messages without a key. */
+  public static final String QUEUE_INDEX = PREFIX + "queue";
+
   private static final String CREATED_AT = PREFIX + "created_at_ms";
   private static final String DELIVER_AT = PREFIX + "deliver_at_ms";
   private static final String FAILURE_COUNT = PREFIX + "failure_count";
@@ -112,14 +115,30 @@ public record MessageOrigin(
   /** Returns the properties for a copy of {@code message}, whose handler threw {@code failure}. */
   public static Map<String, String> addOriginProperties(
       ReceivedMessage message, Throwable failure) {
-    return new MessageOrigin(
-            message.getTopic(),
-            message.getMessageId(),
-            message.getCreatedAtMs(),
-            message.getDeliverAtMs(),
-            message.getAttempt(),
-            describeFailure(failure))
-        .addToProperties(message.getProperties());
+    Map<String, String> properties =
+        new MessageOrigin(
+                message.getTopic(),
+                message.getMessageId(),
+                message.getCreatedAtMs(),
+                message.getDeliverAtMs(),
+                message.getAttempt(),
+                describeFailure(failure))
+            .addToProperties(message.getProperties());
+    addQueueIndex(properties, message.getKey(), message.getQueueIndex());
+    return properties;
+  }
+
+  /** Records the original's queue in a copy's {@code properties}, unless a key selects it. */
+  public static void addQueueIndex(Map<String, String> properties, String key, int queueIndex) {
+    if (key.isEmpty() && queueIndex >= 0) {
+      properties.put(QUEUE_INDEX, Integer.toString(queueIndex));
+    }
+  }
+
+  /** Returns what {@link #addQueueIndex} has recorded, or -1. */
+  public static int findQueueIndex(Map<String, String> properties) {
+    String index = properties.getOrDefault(QUEUE_INDEX, "");
+    return index.matches("\\d{1,9}") ? Integer.parseInt(index) : -1;
   }
 
   public static String describeFailure(Throwable failure) {

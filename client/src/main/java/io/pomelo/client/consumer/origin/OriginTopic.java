@@ -18,11 +18,7 @@ public record OriginTopic(String name, int topicId) {
 
   /** Returns null unless {@code properties} have an id for the topic {@code name}. */
   public static @Nullable OriginTopic fromProperties(String name, Map<String, String> properties) {
-    return parseProperty(name, properties.get(PROPERTY));
-  }
-
-  /** Returns null unless {@code value} has an id for the topic {@code name}. */
-  public static @Nullable OriginTopic parseProperty(String name, @Nullable String value) {
+    String value = properties.get(PROPERTY);
     try {
       return value != null && value.startsWith(name + " ")
           ? new OriginTopic(name, Integer.parseInt(value.substring(name.length() + 1)))
