@@ -1,5 +1,6 @@
 package io.pomelo.broker.migration;
 
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.TopicLookup;
 import io.pomelo.broker.core.BrokerContext;
@@ -74,8 +75,9 @@ final class HandoverService {
   }
 
   private void describeQueues(Request request, DescribeHandoverRequest query) {
-    String consumerGroup = query.consumerGroup();
-    HandoverRead read =
+    checkLayout(query);
+String consumerGroup = query.consumerGroup();
+HandoverRead read =
         new HandoverRead(
             queues.getIndexStore(), context.recordReader(), request, query.timerKeys());
     for (int index = 0; index < query.queueIds().size(); index++) {
@@ -99,7 +101,23 @@ final class HandoverService {
         .findPosition(startMs, position -> read.readKeysSince(queues, position));
   }
 
-  private void addQueue(HandoverRead read, DescribeHandoverRequest query, int index) {
+  /**
+ * During the conversion, a missing queue may have been gathered elsewhere, and the sender of an old
+ * layout may not know all parts of a split one. Neither may pass for a finished predecessor.
+ */
+private void checkLayout(DescribeHandoverRequest query) {
+if (!queues.getMetadata().getShards().isEnabled()) {
+return;
+}
+for (int queueId : query.queueIds()) {
+TopicMetadata topic = queues.findTopic(queueId);
+if (topic == null || topic.layoutVersion() > query.requiredMetadataVersion()) {
+throw new PomeloException(ErrorCode.METADATA_STALE, "the layout of sealed queue id %d has changed since metadata version %d".formatted(queueId, query.requiredMetadataVersion()));
+}
+}
+}
+
+private void addQueue(HandoverRead read, DescribeHandoverRequest query, int index) {
     int queueId = query.queueIds().get(index);
     String consumerGroup = query.consumerGroup();
     if (queues.findTopic(queueId) == null || !queues.getSeals().isSealed(queueId)) {

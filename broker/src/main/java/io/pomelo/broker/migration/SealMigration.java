@@ -47,7 +47,8 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
   private final GroupState state;
   private final SuccessorProgress successors;
   private final SuccessorGate gate;
-  private final SuccessorLocks locks;
+  private final OldMemberGuard oldMembers;
+private final SuccessorLocks locks;
   private final SubscriptionHandover inheritance;
   private final SuspensionService suspensions;
   private final StartAligner startAligner;
@@ -80,7 +81,8 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
     state = consumers.getState();
     successors = new SuccessorProgress(context.groupId(), state);
     gate = new SuccessorGate(context, state, successors);
-    locks = new SuccessorLocks(context, state, successors);
+    oldMembers = new OldMemberGuard(context, state, successors, gate);
+locks = new SuccessorLocks(context, state, successors);
     inheritance = new SubscriptionHandover(context, queues, state);
     suspensions = new SuspensionService(context, state);
     startAligner = new StartAligner(context, state, successors);
@@ -103,14 +105,20 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
         startHolds.poll(sender);
       }
       startAligner.poll(sender);
-      gate.poll(sender);
+      oldMembers.poll();
+gate.poll(sender);
     }
   }
 
   @Override
   public boolean isWithheld(Subscription subscription, int queueId) {
     return gate.isWithheld(subscription, queueId);
-  }
+}
+
+@Override
+public boolean excludesOldMembers(Subscription subscription, int queueId) {
+return oldMembers.excludesOldMembers(subscription, queueId);
+}
 
   /**
    * Throws the retryable OVERLOADED if a new subscription of {@code join} may need {@link
@@ -183,8 +191,7 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
     return new GroupReport(
         context.groupId(),
         inheritance.getInheritedVersion(),
-        finishedQueueIds,
-        waits,
+        finishedQueueIds, isConverting() ? oldMembers.listWaits() : waits,
         context.memory().getBudgetBytes(),
         context.log().getFormatVersion(),
         List.of(),
@@ -196,7 +203,7 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
     if (context.log().isLeader()) {
       suspensions.expireLeases();
     }
-    if (!queues.getSeals().hasSealedQueues() || !context.log().isLeader()) {
+    if (!queues.getSeals().hasSealedQueues() || !context.log().isLeader() || isConverting()) {
       scan = null;
       finishedQueueIds = List.of();
       waits = List.of();
@@ -216,7 +223,12 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
     }
   }
 
-  /** Returns whether the pass has ended. */
+  /** Once the metadata has shards, a sealed queue is converted, and no longer removed when empty. */
+private boolean isConverting() {
+return queues.getMetadata().getShards().isEnabled();
+}
+
+/** Returns whether the pass has ended. */
   private boolean advanceScan(SealedRangeScan runningScan) {
     try {
       if (!runningScan.advanceScan()) {

@@ -1,5 +1,6 @@
 package io.pomelo.broker.migration;
 
+import io.pomelo.protocol.metadata.QueueRange;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.consumer.state.AssignmentSuspensions.Suspension;
 import io.pomelo.broker.consumer.state.GroupState;
@@ -64,6 +65,7 @@ final class StartAligner {
       return;
     }
     alignments.keySet().retainAll(state.getSuspensions());
+alignments.values().removeIf(Alignment::isOutdated);
     for (Suspension suspension : state.getSuspensions()) {
       if (suspension.awaitsAlignment()) {
         alignments.computeIfAbsent(suspension, Alignment::new);
@@ -98,7 +100,7 @@ final class StartAligner {
         .anyMatch(
             suspension -> {
               Alignment alignment = alignments.get(suspension);
-              return alignment == null || !alignment.hasAligned(queue);
+              return alignment == null || alignment.isOutdated() || !alignment.hasAligned(queue);
             });
   }
 
@@ -123,6 +125,7 @@ final class StartAligner {
   private final class Alignment {
     private final Suspension suspension;
     private final SubscriptionId id;
+private final List<QueueRange> sealedRanges;
     private final Deque<List<QueueMetadata>> undescribedBatches = new ArrayDeque<>();
     private final Deque<QueueMetadata> unscannedQueues = new ArrayDeque<>();
     private final Map<Integer, List<Integer>> keysByQueueIndex = new HashMap<>();
@@ -143,7 +146,8 @@ final class StartAligner {
     Alignment(Suspension suspension) {
       this.suspension = suspension;
       id = suspension.subscription();
-      Subscription subscription = state.getDirectory().findSubscription(id);
+sealedRanges = listSealedRanges();
+Subscription subscription = state.getDirectory().findSubscription(id);
       TopicMetadata topic = state.getQueueTable().findTopicById(id.topicId());
       if (subscription == null || topic == null) {
         return;
@@ -167,7 +171,17 @@ final class StartAligner {
           .forEach(undescribedBatches::add);
     }
 
-    boolean hasAligned(QueueMetadata queue) {
+    /** Returns whether the conversion has split, moved or merged sealed queues since the start. */
+boolean isOutdated() {
+return state.getQueueTable().getMetadata().getShards().isEnabled() && !sealedRanges.equals(listSealedRanges());
+}
+
+private List<QueueRange> listSealedRanges() {
+TopicMetadata topic = state.getQueueTable().findTopicById(id.topicId());
+return topic == null ? List.of() : topic.sealedRanges();
+}
+
+boolean hasAligned(QueueMetadata queue) {
       return (unscannedQueues.isEmpty()
               || unscannedQueues.getFirst().openedVersion() > queue.openedVersion())
           && (!isWaiting || scannedVersion > queue.openedVersion())

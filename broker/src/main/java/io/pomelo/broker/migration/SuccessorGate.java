@@ -70,20 +70,19 @@ final class SuccessorGate {
   }
 
   boolean isWithheld(Subscription subscription, int queueId) {
-    TopicMetadata topic = Objects.requireNonNull(state.getQueueTable().findTopic(queueId));
-    boolean isWithheld =
-        !topic.sealedRanges().isEmpty()
-            && awaitsPredecessors(
-                subscription,
-                topic,
-                Objects.requireNonNull(topic.findQueue(context.groupId(), queueId)));
+    boolean isWithheld = successors.awaitsPredecessors(subscription, queueId);
     if (isWithheld) {
       waitingIds.add(subscription.getId());
     }
     return isWithheld;
   }
 
-  /** Marks the successors of {@code request} as complete that a recent round has found to be. */
+  /** Makes the next round ask for the predecessors of the subscription's queues. */
+void requestRound(SubscriptionId id) {
+waitingIds.add(id);
+}
+
+/** Marks the successors of {@code request} as complete that a recent round has found to be. */
   LockQueuesRequest prepareLocks(LockQueuesRequest request) {
     if (request.successors().stream()
         .anyMatch(successor -> successor.handover() != Handover.UNCHECKED)) {
@@ -153,11 +152,7 @@ final class SuccessorGate {
     return successors.streamSuspensions(id).findAny().isPresent();
   }
 
-  private boolean awaitsPredecessors(
-      Subscription subscription, TopicMetadata topic, QueueMetadata queue) {
-    return !subscription.getProgress().isHandoverComplete(directory.getSlot(queue.queueId()))
-        && topic.hasPredecessors(queue);
-  }
+  
 
   /** One query of the predecessors. A reset after its start voids the commands that it causes. */
   private final class Round {
@@ -178,7 +173,7 @@ final class SuccessorGate {
           .forEach(
               member -> versionsByMembershipId.put(member.getMembershipId(), member.getVersion()));
       topic.listQueues(context.groupId()).stream()
-          .filter(queue -> awaitsPredecessors(subscription, topic, queue))
+          .filter(queue -> successors.awaitsPredecessors(subscription, queue.queueId()))
           .forEach(
               queue ->
                   unfinishedByQueue.put(queue, new LinkedHashSet<>(topic.listPredecessors(queue))));
@@ -234,6 +229,7 @@ final class SuccessorGate {
               .mapToObj(batch::get)
               .collect(Collectors.toSet());
       Map<Long, List<Integer>> queueIdsByOwner = new TreeMap<>();
+List<Integer> unownedQueueIds = new ArrayList<>();
       unfinishedByQueue.forEach(
           (queue, unfinished) -> {
             int queueId = queue.queueId();
@@ -242,14 +238,19 @@ final class SuccessorGate {
                 && completeQueueIds.add(queueId)
                 && subscription.getQueues().equals(directory.findTopicOfQueue(queueId))) {
               Member owner = subscription.getOwnership().findOwner(directory.getSlot(queueId));
-              if (owner != null) {
-                queueIdsByOwner
+              if (owner == null) {
+unownedQueueIds.add(queueId);
+} else {
+queueIdsByOwner
                     .computeIfAbsent(owner.getMembershipId(), _ -> new ArrayList<>())
                     .add(queueId);
               }
             }
           });
-      queueIdsByOwner.forEach(
+      if (!unownedQueueIds.isEmpty() && state.getQueueTable().getMetadata().getShards().isEnabled()) {
+new OldMemberGuard.Completion(id, subscriptionVersion, unownedQueueIds).proposeTo(context.proposer());
+}
+queueIdsByOwner.forEach(
           (membershipId, queueIds) ->
               context
                   .proposer()

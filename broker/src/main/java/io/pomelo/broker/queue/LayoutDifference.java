@@ -1,5 +1,6 @@
 package io.pomelo.broker.queue;
 
+import java.util.Collections;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -13,7 +14,7 @@ import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * What an update does to the unsealed queues that a topic had in one group. It follows from the two
+ * What an update does to the queues that a topic had in one group. It follows from the two
  * layouts alone, so a group may skip the versions between them.
  *
  * @param departures the queues that another group has now
@@ -22,31 +23,35 @@ record LayoutDifference(List<QueueSplit> splits, List<QueueMetadata> departures)
   /** {@code isHidden} selects the ids of the queues that a move brings, which have no parent. */
   static LayoutDifference compute(
       TopicMetadata previous, TopicMetadata next, int groupId, IntPredicate isHidden) {
-    NavigableMap<Long, QueueMetadata> oldByStart = new TreeMap<>();
     Int2ObjectHashMap<QueueMetadata> oldById = new Int2ObjectHashMap<>();
+    Map<Long, NavigableMap<Long, QueueMetadata>> oldByGenerationAndStart = new TreeMap<>();
     for (QueueMetadata queue : previous.listQueues(groupId)) {
       oldById.put(queue.queueId(), queue);
-      if (!queue.isSealed()) {
-        oldByStart.put(queue.hashRange().start(), queue);
+      if (!queue.isSealed() || next.hasSealedPartOf(queue)) {
+        oldByGenerationAndStart
+            .computeIfAbsent(getGeneration(queue), _ -> new TreeMap<>())
+            .put(queue.hashRange().start(), queue);
       }
     }
     Map<QueueMetadata, QueueMetadata> keptQueues = new LinkedHashMap<>();
     Map<QueueMetadata, List<QueueMetadata>> childrenByParent = new LinkedHashMap<>();
     for (QueueMetadata queue : next.listQueues(groupId)) {
       QueueMetadata old = oldById.get(queue.queueId());
-      Map.Entry<Long, QueueMetadata> parent = oldByStart.floorEntry(queue.hashRange().start());
+      Map.Entry<Long, QueueMetadata> parent =
+          oldByGenerationAndStart
+              .getOrDefault(getGeneration(queue), Collections.emptyNavigableMap())
+              .floorEntry(queue.hashRange().start());
       if (old != null && old.index() == queue.index()) {
         keptQueues.put(old, queue);
       } else if (parent != null
           && queue.hashRange().end() <= parent.getValue().hashRange().end()
-          && !queue.isSealed()
           && !isHidden.test(queue.queueId())) {
         childrenByParent.computeIfAbsent(parent.getValue(), _ -> new ArrayList<>()).add(queue);
       }
     }
     List<QueueSplit> splits = new ArrayList<>();
     List<QueueMetadata> departures = new ArrayList<>();
-    for (QueueMetadata old : oldByStart.values()) {
+    for (QueueMetadata old : oldByGenerationAndStart.values().stream().flatMap(queues -> queues.values().stream()).toList()) {
       QueueMetadata kept = keptQueues.get(old);
       HashRange range = kept == null ? old.hashRange() : kept.hashRange();
       List<QueueMetadata> children = childrenByParent.getOrDefault(old, List.of());
@@ -58,5 +63,10 @@ record LayoutDifference(List<QueueSplit> splits, List<QueueMetadata> departures)
       }
     }
     return new LayoutDifference(splits, departures);
+  }
+
+  /** The queues of one generation do not overlap, and a split keeps the generation. */
+  private static long getGeneration(QueueMetadata queue) {
+    return queue.isSealed() ? queue.openedVersion() : Long.MAX_VALUE;
   }
 }

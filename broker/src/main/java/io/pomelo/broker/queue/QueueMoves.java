@@ -306,7 +306,7 @@ public final class QueueMoves {
     Map<Integer, HistorySource> sourcesByQueueId = new LinkedHashMap<>();
     for (QueueMapping mapping : move.mappings()) {
       QueueRange range = mapping.sourceRange();
-      long version = move.getTargetRange(mapping).openedVersion();
+      long version = Math.max(move.moveId(), range.openedVersion());
       for (int part = 0; part < range.queueCount(); part++) {
         sourcesByQueueId.put(
             mapping.firstTargetQueueId() + part,

@@ -346,9 +346,10 @@ public final class QueueTable implements BrokerComponent {
     return group == null ? GroupStatus.ACTIVE : group.status();
   }
 
-  /** If the queue is sealed, makes its successors wait for the message that was just published. */
-  public void extendHandover(int queueId) {
-    if (seals.isSealed(queueId) && findTopic(queueId) != null) {
+  /** If the message that was just published is in a sealed queue, makes the successors wait for it. */
+public void extendHandover(int namedQueueId, long position, long keyHash) {
+int queueId = seals.hasSealedQueues() ? resolveQueue(namedQueueId, position, keyHash) : NO_QUEUE;
+if (queueId != NO_QUEUE && seals.isSealed(queueId)) {
       seals.setHandoverOffset(queueId, indexStore.getEndOffset(queueId));
     }
   }
@@ -720,7 +721,7 @@ public final class QueueTable implements BrokerComponent {
   /** Adds the opening of each child to {@code openings}, since its row may still be taken. */
   private void splitAndHandOver(TopicMetadata topic, List<Runnable> openings) {
     TopicMetadata previous = topicsById.get(topic.topicId());
-    if (previous == null || previous.queueRanges().equals(topic.queueRanges())) {
+    if (previous == null || previous.listAllRanges().equals(topic.listAllRanges())) {
       return;
     }
     LayoutDifference difference =
@@ -825,16 +826,12 @@ public final class QueueTable implements BrokerComponent {
       } else if (ranges.stream().anyMatch(range -> isSameRange(range, old))) {
         hasKeptRange = true;
       } else {
-        rangeRemovalListeners.forEach(Runnable::run);
-        for (int queueId = old.firstQueueId(); queueId < old.getEndQueueId(); queueId++) {
-          // A restored group may skip the versions in which the queue was sealed.
-          if (context.log().getFormatVersion() >= FormatVersion.V3) {
-            seals.sealRow(queueId);
-          }
-          deleteQueue(queueId);
-        }
-      }
-    }
+        // A sealed queue that is split or gathered is left to splitAndHandOver.
+List<QueueMetadata> removed = old.listQueues().stream().filter(queue -> context.log().getFormatVersion() < FormatVersion.V4 || !topic.hasSealedPartOf(queue)).toList();
+hasKeptRange |= removed.size() < old.queueCount();
+deleteSealedQueues(removed);
+}
+}
     if (!hasKeptRange && previous != null && context.log().getFormatVersion() < FormatVersion.V4) {
       endOffsetEpoch(previous);
     }
@@ -843,7 +840,20 @@ public final class QueueTable implements BrokerComponent {
     }
   }
 
-  /** A restored group may skip the versions between a range's removal and the reuse of its id. */
+  private void deleteSealedQueues(List<QueueMetadata> removed) {
+if (!removed.isEmpty()) {
+rangeRemovalListeners.forEach(Runnable::run);
+}
+for (QueueMetadata queue : removed) {
+// A restored group may skip the versions in which the queue was sealed.
+if (context.log().getFormatVersion() >= FormatVersion.V3) {
+seals.sealRow(queue.queueId());
+}
+deleteQueue(queue.queueId());
+}
+}
+
+/** A restored group may skip the versions between a range's removal and the reuse of its id. */
   private boolean isSameRange(QueueRange range, QueueRange old) {
     return range.firstQueueId() == old.firstQueueId()
         && (range.openedVersion() == old.openedVersion()
@@ -881,7 +891,7 @@ public final class QueueTable implements BrokerComponent {
     // A decided move changes the ranges before the version.
     if (previous != null
         && (previous.layoutVersion() != topic.layoutVersion()
-            || !previous.queueRanges().equals(topic.queueRanges()))) {
+            || !previous.listAllRanges().equals(topic.listAllRanges()))) {
       listeners.forEach(listener -> listener.onLayoutChanged(topic));
     }
   }

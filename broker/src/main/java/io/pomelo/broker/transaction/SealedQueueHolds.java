@@ -1,5 +1,7 @@
 package io.pomelo.broker.transaction;
 
+import org.jspecify.annotations.Nullable;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.KeyHash;
 import java.util.ArrayList;
@@ -9,8 +11,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * Finds the held messages of sealed queues. A sealed queue gains none, so one scan for each
- * metadata version suffices, and the send path maintains no index for this.
+ * Finds the held messages of sealed queues. A sealed queue gains none but by a split or a gather, so one scan for each
+ * state of the metadata suffices, and the send path maintains no index for this.
  */
 public final class SealedQueueHolds {
   /** A row is reused once its message is released, so the position is compared too. */
@@ -19,7 +21,7 @@ public final class SealedQueueHolds {
   private final QueueTable queues;
   private final HeldMessages messages;
   private final Map<Integer, List<Hold>> holdsByQueueId = new HashMap<>();
-  private long scannedVersion;
+  private @Nullable ClusterMetadata scannedMetadata;
 
   SealedQueueHolds(QueueTable queues, HeldMessages messages) {
     this.queues = queues;
@@ -64,16 +66,18 @@ public final class SealedQueueHolds {
         || messages.getPosition(hold.row()) != hold.position();
   }
 
-  private void scanIfOutdated() {
-    if (scannedVersion == queues.getMetadata().getVersion()) {
+  @SuppressWarnings("ReferenceEquality") // A decided gather changes the instance, but not the version.
+private void scanIfOutdated() {
+if (scannedMetadata == queues.getMetadata()) {
       return;
     }
-    scannedVersion = queues.getMetadata().getVersion();
+    scannedMetadata = queues.getMetadata();
     holdsByQueueId.clear();
     for (int row = 0; row < messages.getRowLimit(); row++) {
-      if (messages.getSize(row) > 0 && queues.getSeals().isSealed(messages.getQueueId(row))) {
+      int queueId = messages.getSize(row) == 0 ? QueueTable.NO_QUEUE : queues.resolveQueue(messages.getQueueId(row), messages.getPosition(row), messages.getKeyHash(row));
+if (queueId != QueueTable.NO_QUEUE && queues.getSeals().isSealed(queueId)) {
         holdsByQueueId
-            .computeIfAbsent(messages.getQueueId(row), _ -> new ArrayList<>())
+            .computeIfAbsent(queueId, _ -> new ArrayList<>())
             .add(new Hold(row, messages.getPosition(row)));
       }
     }

@@ -593,7 +593,7 @@ public final class TransactionService implements BrokerComponent {
           checksum,
           messages.getTagHash(message),
           keyHash);
-      queues.extendHandover(queueId);
+      queues.extendHandover(queueId, position, keyHash);
     }
     messages.freeMessage(message);
   }

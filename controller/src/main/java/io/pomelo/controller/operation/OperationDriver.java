@@ -1,5 +1,6 @@
 package io.pomelo.controller.operation;
 
+import io.pomelo.controller.metadata.ShardCatalog;
 import io.pomelo.controller.metadata.CatalogStep;
 import io.pomelo.controller.metadata.CatalogStep.Action;
 import io.pomelo.controller.metadata.MetadataCatalog;
@@ -204,7 +205,7 @@ public final class OperationDriver {
     for (TopicMetadata topic : catalog.getMetadata().listTopics()) {
       List<QueueRange> finishedRanges =
           topic.sealedRanges().stream().filter(reports::isFinished).toList();
-      if (finishedRanges.isEmpty()) {
+      if (finishedRanges.isEmpty() || !ShardCatalog.listMovesOfTopic(catalog.getMetadata(), topic.name()).isEmpty()) {
         continue;
       }
       Set<Long> uninheritedVersions =

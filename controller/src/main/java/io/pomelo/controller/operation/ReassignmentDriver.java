@@ -69,6 +69,7 @@ public final class ReassignmentDriver {
   private final GroupReports reports;
   private final LayoutGate gate;
   private final MoveTracker tracker;
+private final SealConversion conversion;
   private final Map<Integer, Refusal> refusalsByShardId = new TreeMap<>();
   private final List<Request> dryRuns = new ArrayList<>();
   private final List<ShardMove> cancelledMoves = new ArrayList<>();
@@ -78,10 +79,7 @@ public final class ReassignmentDriver {
   /** A step that opens queues may wait in the gate, while the steps of running moves continue. */
   private boolean isGatedStepInFlight;
 
-  /** The metadata version for which {@link #sealedTopicName} was determined. */
-  private long sealsVersion;
-
-  private @Nullable String sealedTopicName;
+  
 
   ReassignmentDriver(
       MetadataCatalog catalog,
@@ -96,6 +94,7 @@ public final class ReassignmentDriver {
     this.reports = reports;
     gate = new LayoutGate(catalog, clock);
     tracker = new MoveTracker(reports, clock);
+conversion = new SealConversion(catalog, reports);
   }
 
   /** Proposes a split once the topic's moves have ended and the groups have memory for it. */
@@ -162,17 +161,22 @@ public final class ReassignmentDriver {
     boolean mayChangeLayout = !isGatedStepInFlight && gate.isEmpty() && !isRetryDelayed(ALL_SHARDS);
     boolean isIdle = metadata.getShards().moves().isEmpty();
     boolean needsPlan = catalog.getShards().needsPlan(metadata);
-    advanceSurvey(metadata, needsPlan && mayChangeLayout && isIdle && findSealedTopic() == null);
-    if (needsPlan || !mayChangeLayout) {
-      return;
-    }
+    advanceSurvey(metadata, needsPlan && mayChangeLayout && isIdle && conversion.isComplete());
+SealConversion.Step conversionStep = mayChangeLayout ? conversion.findNextStep() : null;
+if (conversionStep != null) {
+LOGGER.info("Converting sealed queues: {}", conversionStep.action());
+submitStep(conversionStep.action(), conversionStep.id(), List.of());
+}
+if (needsPlan || !mayChangeLayout || !conversion.isComplete()) {
+return;
+}
     List<Shard> misplaced = listMisplacedShards(metadata);
-    if (!misplaced.isEmpty() && findSealedTopic() == null) {
+    if (!misplaced.isEmpty() ) {
       misplaced.stream()
           .filter(shard -> canBeginMove(metadata, shard))
           .findFirst()
           .ifPresent(shard -> submitStep(Action.BEGIN_MOVE, shard.shardId(), List.of()));
-    } else if (isIdle && catalog.getShards().needsAlignment() && findSealedTopic() == null) {
+    } else if (isIdle && catalog.getShards().needsAlignment() ) {
       submitStep(Action.ALIGN_TOPICS, 0, List.of());
     }
   }
@@ -182,7 +186,7 @@ public final class ReassignmentDriver {
     boolean isGated =
         step.action() == Action.APPLY_PLAN
             || step.action() == Action.ALIGN_TOPICS
-            || step.action() == Action.BEGIN_MOVE;
+            || step.action() == Action.BEGIN_MOVE || step.action() == Action.SPLIT_SEALED || step.action() == Action.BEGIN_GATHER;
     if (isGated) {
       isGatedStepInFlight = false;
       gate.onStepApplied();
@@ -212,8 +216,8 @@ public final class ReassignmentDriver {
     return switch (action) {
       case APPLY_PLAN -> catalog.getShards().needsPlan(metadata);
       case ALIGN_TOPICS -> catalog.getShards().needsAlignment();
-      case BEGIN_MOVE ->
-          metadata.getShards().findMoveOfShard(shardId) == null
+      case SPLIT_SEALED, BEGIN_GATHER -> conversion.needsStep(action);
+case BEGIN_MOVE -> metadata.getShards().findMoveOfShard(shardId) == null
               && listMisplacedShards(metadata).stream()
                   .anyMatch(shard -> shard.shardId() == shardId);
       default -> isRetryDelayed(shardId);
@@ -240,27 +244,17 @@ public final class ReassignmentDriver {
     return tracker.listProgress(catalog.getMetadata());
   }
 
-  /** Returns what keeps the shards of the groups {@code movingGroupIds} from moving. */
+  /** Returns what keeps sealed queues, and the shards of {@code movingGroupIds}, from moving. */
   List<GrowthWait> listWaits(Set<Integer> movingGroupIds) {
-    List<GrowthWait> waits = new ArrayList<>();
-    if (movingGroupIds.isEmpty()) {
+    List<GrowthWait> waits = new ArrayList<>(conversion.listWaits());
+    if (movingGroupIds.isEmpty() && waits.isEmpty()) {
       return waits;
     }
-    int firstGroupId = Collections.min(movingGroupIds);
+    int firstGroupId = movingGroupIds.isEmpty() ? waits.getFirst().groupId() : Collections.min(movingGroupIds);
     ShardTable shards = catalog.getMetadata().getShards();
     String missingUpgrade = describeMissingUpgrade();
-    String sealedTopic = findSealedTopic();
     if (!shards.isEnabled() && missingUpgrade != null) {
       waits.add(new GrowthWait(firstGroupId, Cause.FORMAT_VERSION, "", "a move " + missingUpgrade));
-    } else if (sealedTopic != null) {
-      waits.add(
-          new GrowthWait(
-              firstGroupId,
-              Cause.SEALED_QUEUES,
-              "",
-              "no shard moves until the sealed queues of an earlier release are converted, such as those of topic '"
-                  + sealedTopic
-                  + "'"));
     }
     refusalsByShardId.forEach(
         (shardId, refusal) -> {
@@ -439,20 +433,5 @@ public final class ReassignmentDriver {
         : "needs format version 4, which groups "
             + groupIds
             + " have not reported; start them, or finish the upgrade";
-  }
-
-  private @Nullable String findSealedTopic() {
-    ClusterMetadata metadata = catalog.getMetadata();
-    if (sealsVersion != metadata.getVersion()) {
-      sealsVersion = metadata.getVersion();
-      sealedTopicName =
-          metadata
-              .streamTopics()
-              .filter(topic -> !topic.sealedRanges().isEmpty())
-              .map(TopicMetadata::name)
-              .min(Comparator.naturalOrder())
-              .orElse(null);
-    }
-    return sealedTopicName;
   }
 }

@@ -81,8 +81,8 @@ public final class LayoutEditor {
     TopicMetadata topic = new TopicMetadata(topicId, name, config, version, version, ranges);
     changedTopics.put(name, topic);
     for (ShardMove move : shards.moves()) {
-      if (move.isPending()) {
-        shards = shards.withMove(addMappings(move, List.of(topic), ids));
+      if (move.isPending() && !move.isGather()) {
+shards = shards.withMove(addMappings(move, List.of(topic), ids));
       }
     }
     return this;
@@ -108,10 +108,25 @@ public final class LayoutEditor {
   public LayoutEditor splitQueues(
       String name, NavigableSet<Long> routingHashes, QueueIdSource ids) {
     TopicMetadata topic = getTopic(name);
-    Numbering numbering = new Numbering(topic);
-    List<QueueRange> ranges = new ArrayList<>();
-    for (QueueRange range : topic.queueRanges()) {
-      int nextPart = 0;
+return replaceRanges(name, splitRanges(topic, topic.queueRanges(), routingHashes, ids));
+}
+
+/** Splits the sealed queues of the topic {@code name}, so that none has hashes of two groups. */
+public LayoutEditor splitSealedQueues(String name, QueueIdSource ids) {
+TopicMetadata topic = getTopic(name);
+List<QueueRange> ranges = splitRanges(topic, topic.sealedRanges(), SealedLayout.listGroupStarts(topic), ids);
+if (!ranges.equals(topic.sealedRanges())) {
+ranges.addAll(topic.queueRanges());
+changedTopics.put(name, topic.withAllRanges(version, version, ranges));
+}
+return this;
+}
+
+private List<QueueRange> splitRanges(TopicMetadata topic, List<QueueRange> parentRanges, NavigableSet<Long> routingHashes, QueueIdSource ids) {
+Numbering numbering = new Numbering(topic);
+List<QueueRange> ranges = new ArrayList<>();
+for (QueueRange range : parentRanges) {
+int nextPart = 0;
       HashRange hashes = range.hashRange();
       Long hash = routingHashes.higher(hashes.start());
       while (hash != null && hash < hashes.end()) {
@@ -140,8 +155,8 @@ public final class LayoutEditor {
         hash = routingHashes.ceiling(parent.end());
       }
       ranges.addAll(range.slice(nextPart, range.queueCount()));
-    }
-    return replaceRanges(name, ranges);
+}
+return ranges;
   }
 
   /**
@@ -250,14 +265,16 @@ public final class LayoutEditor {
           - range.queueCount();
     }
 
-    /** Opens queues in the shard of {@code origin}, and with its home group. */
+    /**
+ * Opens queues in the shard of {@code origin}, and with its home group. If {@code origin} is sealed, they are of its generation.
+ */
     QueueRange openRange(
         int groupId, QueueRange origin, int queueCount, HashRange hashes, QueueIdSource ids) {
       QueueRange range =
           new QueueRange(groupId, ids.allocateIds(groupId, queueCount), queueCount, hashes)
               .withPlacement(origin.shardId(), origin.homeGroupId());
       nextIndex += queueCount;
-      return range.openAt(version, nextIndex - queueCount, takeOrdinals(range));
+      return range.openAt(origin.isSealed() ? origin.openedVersion() : version, nextIndex - queueCount, takeOrdinals(range)).sealAt(origin.sealedVersion());
     }
   }
 
@@ -282,10 +299,27 @@ public final class LayoutEditor {
             shards.getShard(shardId).groupId(),
             targetGroupId,
             ShardMove.State.COPYING,
-            List.of());
-    shards = shards.withMove(addMappings(move, listTopics(), ids));
-    return this;
-  }
+List.of(), /* isGather= */ false);
+shards = shards.withMove(addMappings(move, listTopics(), ids));
+return this;
+}
+
+/**
+ * Begins to move the sealed queues that group {@code sourceGroupId} has of a shard's hashes to that shard's owner. None of them may have hashes of two groups.
+ */
+public LayoutEditor beginGather(int shardId, int sourceGroupId, QueueIdSource ids) {
+int targetGroupId = shards.getShard(shardId).groupId();
+List<QueueMapping> mappings = new ArrayList<>();
+for (TopicMetadata topic : listTopics()) {
+for (QueueRange range : SealedLayout.listMisplacedRanges(topic)) {
+if (range.groupId() == sourceGroupId && SealedLayout.getSuccessor(topic, range).shardId() == shardId) {
+mappings.add(new QueueMapping(topic.topicId(), topic.name(), range, ids.allocateIds(targetGroupId, range.queueCount())));
+}
+}
+}
+shards = shards.withMove(new ShardMove(version, shardId, sourceGroupId, targetGroupId, ShardMove.State.COPYING, mappings, /* isGather= */ true));
+return this;
+}
 
   public LayoutEditor cancelMove(long moveId) {
     shards = shards.withMove(getMove(moveId).withState(ShardMove.State.CANCELLING));
@@ -296,7 +330,7 @@ public final class LayoutEditor {
   public LayoutEditor publishHandover(long moveId) {
     ShardMove move = getMove(moveId);
     moveTopics(move, this::getTopic)
-        .forEach((name, topic) -> replaceRanges(name, topic.queueRanges()));
+        .forEach((name, topic) -> changedTopics.put(name, topic.withRanges(version, version, topic.queueRanges())));
     shards = handOverShard(shards, move);
     return this;
   }
@@ -328,10 +362,10 @@ public final class LayoutEditor {
           if (topic != null) {
             moved.put(
                 name,
-                topic.withRanges(
-                    topic.version(),
-                    Math.max(topic.layoutVersion(), move.moveId()),
-                    topic.queueRanges().stream()
+                topic.withAllRanges(
+topic.version(),
+Math.max(topic.layoutVersion(), move.moveId()),
+topic.listAllRanges().stream()
                         .map(range -> targetRanges.getOrDefault(range, range))
                         .toList()));
           }
@@ -339,9 +373,16 @@ public final class LayoutEditor {
     return moved;
   }
 
-  static ShardTable handOverShard(ShardTable table, ShardMove move) {
-    return table
-        .withShard(table.getShard(move.shardId()).withOwner(move.targetGroupId()))
+  /** A gathered queue can have hashes of several shards, which ids of its source must all reach. */
+static ShardTable handOverShard(ShardTable previous, ShardMove move) {
+ShardTable table = previous;
+for (Shard shard : previous.shards()) {
+if (move.isGather() && shard.groupId() == move.targetGroupId()) {
+table = table.withShard(shard.withFormerGroups(List.of(move.sourceGroupId())));
+}
+}
+return table
+        .withShard(table.getShard(move.shardId()).withHandover(move.sourceGroupId(), move.targetGroupId()))
         .withMove(move.withState(ShardMove.State.HANDED_OVER));
   }
 

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * @param shardId never reused
  * @param topicId {@link #COLOCATED}, or the only topic
  * @param groupId the owner
- * @param epoch 1 at first, and raised by each change of the owner
+ * @param epoch 1 at first, and raised by each change of the owner and each gather
  * @param plannedGroupId the owner once all moves are complete
  * @param formerGroupIds ascending; the groups that have owned any of its queues before, and may no
  *     longer exist
@@ -67,9 +67,14 @@ public record Shard(
 
   /** Returns the shard in its next epoch, owned by {@code newGroupId}. */
   public Shard withOwner(int newGroupId) {
-    return new Shard(
-            shardId, topicId, hashRange, newGroupId, epoch + 1, plannedGroupId, formerGroupIds)
-        .withFormerGroups(List.of(groupId));
+return withHandover(groupId, newGroupId);
+}
+
+/** Returns the shard in its next epoch, after the source has given the target queues of it. */
+Shard withHandover(int sourceGroupId, int targetGroupId) {
+return new Shard(
+shardId, topicId, hashRange, targetGroupId, epoch + 1, plannedGroupId, formerGroupIds)
+.withFormerGroups(List.of(sourceGroupId));
   }
 
   public Shard withPlannedGroup(int newGroupId) {

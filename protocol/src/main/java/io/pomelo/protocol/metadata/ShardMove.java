@@ -15,6 +15,8 @@ import java.util.List;
  *
  * @param moveId the metadata version that began the move
  * @param mappings in ascending order of source queue id
+ * @param isGather whether the target already owns the shard, and only the sealed queues that the
+ *     source has of its hashes move
  */
 public record ShardMove(
     long moveId,
@@ -22,8 +24,7 @@ public record ShardMove(
     int sourceGroupId,
     int targetGroupId,
     State state,
-    List<QueueMapping> mappings)
-    implements Encodable {
+    List<QueueMapping> mappings, boolean isGather) implements Encodable {
   public static final int NO_QUEUE = -1;
 
   /** The position in this list is the wire value. */
@@ -52,7 +53,7 @@ public record ShardMove(
         Wire.readVarInt(source),
         Wire.readVarInt(source),
         Wire.readEnum(source, STATES),
-        Wire.readList(source, QueueMapping::decode));
+        Wire.readList(source, QueueMapping::decode), source.readBoolean());
   }
 
   @Override
@@ -62,6 +63,7 @@ public record ShardMove(
     Wire.writeVarInt(target, sourceGroupId);
     Wire.writeVarInt(target, targetGroupId);
     Wire.writeList(target.writeByte(STATES.indexOf(state)), mappings);
+target.writeBoolean(isGather);
   }
 
   /** Returns whether this copy of the metadata still shows the source as the owner. */
@@ -88,11 +90,14 @@ public record ShardMove(
     return NO_QUEUE;
   }
 
-  /** Returns the range of {@code mapping} in the target, with the same numbers and hashes. */
+  /**
+ * Returns the range of {@code mapping} in the target, with the same numbers and hashes. A sealed
+ * range keeps its versions, which order it among the generations of its keys.
+ */
   public QueueRange getTargetRange(QueueMapping mapping) {
     QueueRange range = mapping.sourceRange();
-    return range.moveTo(
-        targetGroupId, mapping.firstTargetQueueId(), Math.max(moveId, range.openedVersion()));
+    long version = isGather ? range.openedVersion() : Math.max(moveId, range.openedVersion());
+return range.moveTo(targetGroupId, mapping.firstTargetQueueId(), version).withShardId(shardId);
   }
 
   /** Returns a new list of the distinct topics of the mappings. */
@@ -101,10 +106,10 @@ public record ShardMove(
   }
 
   public ShardMove withState(State newState) {
-    return new ShardMove(moveId, shardId, sourceGroupId, targetGroupId, newState, mappings);
+    return new ShardMove(moveId, shardId, sourceGroupId, targetGroupId, newState, mappings, isGather);
   }
 
   public ShardMove withMappings(List<QueueMapping> newMappings) {
-    return new ShardMove(moveId, shardId, sourceGroupId, targetGroupId, state, newMappings);
+    return new ShardMove(moveId, shardId, sourceGroupId, targetGroupId, state, newMappings, isGather);
   }
 }

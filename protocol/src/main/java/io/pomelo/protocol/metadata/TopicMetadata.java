@@ -195,7 +195,12 @@ public record TopicMetadata(
                         && range.hashRange().findOverlap(queue.hashRange()) != null);
   }
 
-  /** Returns the number above the index of every queue that the topic has had. */
+  /** Returns whether a sealed queue of any group is {@code queue}, or was split from it. */
+public boolean hasSealedPartOf(QueueMetadata queue) {
+return sealedRanges.stream().anyMatch(range -> range.openedVersion() == queue.openedVersion() && range.hashRange().findOverlap(queue.hashRange()) != null);
+}
+
+/** Returns the number above the index of every queue that the topic has had. */
   public int getEndIndex() {
     return listAllRanges().stream()
         .mapToInt(range -> range.firstIndex() + range.queueCount())
@@ -208,21 +213,30 @@ public record TopicMetadata(
         topicId, name, config, newVersion, newLayoutVersion, ranges, sealedRanges);
   }
 
-  /** Returns whether {@link #decode} alone does not restore the ranges' shards and home groups. */
-  boolean needsShardIds() {
-    return queueRanges.stream()
+  /** Returns the topic with {@code ranges}, which are its open and sealed ones in any order. */
+TopicMetadata withAllRanges(long newVersion, long newLayoutVersion, List<QueueRange> ranges) {
+List<QueueRange> open = new ArrayList<>();
+List<QueueRange> sealed = new ArrayList<>();
+ranges.forEach(range -> (range.isSealed() ? sealed : open).add(range));
+open.sort(Comparator.comparingLong(range -> range.hashRange().start()));
+sealed.sort(Comparator.comparingInt(QueueRange::firstIndex));
+return new TopicMetadata(topicId, name, config, newVersion, newLayoutVersion, open, sealed);
+}
+
+/** Returns whether {@link #decode} alone does not restore the ranges' shards and home groups. */
+  boolean needsShardIds() { return listAllRanges().stream()
         .anyMatch(
             range -> range.shardId() != range.groupId() || range.homeGroupId() != range.groupId());
   }
 
   /**
-   * Writes the shard and home group of each open range, or an empty list unless {@link
+   * Writes the shard and home group of each range, or an empty list unless {@link
    * #needsShardIds}.
    */
   void encodeShardIds(ByteBuf target) {
     Wire.writeList(
         target,
-        needsShardIds() ? queueRanges : List.<QueueRange>of(),
+        needsShardIds() ? listAllRanges() : List.<QueueRange>of(),
         (buffer, range) -> range.encodePlacement(buffer));
   }
 
@@ -232,13 +246,14 @@ public record TopicMetadata(
     if (count == 0) {
       return this;
     }
-    if (count != queueRanges.size()) {
+    List<QueueRange> decoded = listAllRanges();
+if (count != decoded.size()) {
       throw Wire.newMalformedException(
-          "topic '%s' has %d ranges, but %d shard ids".formatted(name, queueRanges.size(), count));
+          "topic '%s' has %d ranges, but %d shard ids".formatted(name, decoded.size(), count));
     }
     List<QueueRange> ranges = new ArrayList<>();
-    queueRanges.forEach(range -> ranges.add(range.decodePlacement(source)));
-    return withRanges(version, layoutVersion, ranges);
+    decoded.forEach(range -> ranges.add(range.decodePlacement(source)));
+return withAllRanges(version, layoutVersion, ranges);
   }
 
   /** Returns the change that seals {@code predecessors} and opens {@code successors}. */
@@ -261,15 +276,9 @@ public record TopicMetadata(
   TopicMetadata applyLayoutChange(LayoutChange change) {
     Set<Integer> changedIndexes =
         change.ranges().stream().map(QueueRange::firstIndex).collect(Collectors.toSet());
-    List<QueueRange> open = new ArrayList<>();
-    List<QueueRange> sealed = new ArrayList<>();
-    Stream.concat(
-            listAllRanges().stream().filter(range -> !changedIndexes.contains(range.firstIndex())),
-            change.ranges().stream())
-        .forEach(range -> (range.isSealed() ? sealed : open).add(range));
-    open.sort(Comparator.comparingLong(range -> range.hashRange().start()));
-    sealed.sort(Comparator.comparingInt(QueueRange::firstIndex));
-    return new TopicMetadata(topicId, name, config, version, change.layoutVersion(), open, sealed);
+    return withAllRanges(version, change.layoutVersion(), Stream.concat(
+listAllRanges().stream().filter(range -> !changedIndexes.contains(range.firstIndex())),
+change.ranges().stream()).toList());
   }
 
   /** The highest index belongs to an open range, so removing sealed ones frees none for reuse. */

@@ -80,8 +80,7 @@ public final class GroupState {
             subscription ->
                 registry.getProvisionalIds().contains(subscription.getId())
                     || suspensions.isSuspended(subscription.getId()),
-            freeze,
-            directory.getDrainingQueueIds());
+            freeze, (subscription, queueId) -> directory.getDrainingQueueIds().contains(queueId) || getMigration().excludesOldMembers(subscription, queueId));
     keyLeases = new KeyLeaseEditor(brokerGroupId, this, directory, assigner);
   }
 
@@ -349,7 +348,13 @@ public final class GroupState {
     return suspensions.getSuspensions();
   }
 
-  /** Begins or ends a suspension. Repeating either has no effect. */
+  /** Grants and revokes queues, after the rules of {@link #getMigration} have changed for some. */
+public void rebalanceQueues(Subscription subscription) {
+assigner.rebalanceQueues(subscription);
+publishChanges();
+}
+
+/** Begins or ends a suspension. Repeating either has no effect. */
   public void setSuspended(Suspension suspension, boolean isSuspended) {
     boolean isChange =
         isSuspended ? getSuspensions().add(suspension) : getSuspensions().remove(suspension);

@@ -103,18 +103,20 @@ public final class KeyLeaseEditor {
         .anyMatch(lease -> lease.holderId() == member.getMemberId());
   }
 
-  /** Returns the lease that would replace the assignment of an owned queue. */
+  /**
+ * Returns the lease that would replace the assignment of an owned queue. That of a sealed queue allows no commits, since the other queues of its hashes have other offsets.
+ */
   KeyLease createLease(Subscription subscription, int slot) {
     Member owner = Objects.requireNonNull(subscription.getOwnership().findOwner(slot));
-    return new KeyLease(
+int queueId = subscription.getQueues().getQueueId(slot);
+return new KeyLease(
         owner.getMemberId(),
         new AssignmentId(
             brokerGroupId,
-            owner.getMembershipId(),
-            subscription.getQueues().getQueueId(slot),
+            owner.getMembershipId(), queueId,
             subscription.getOwnership().getEpoch(slot)),
         subscription.getQueues().getHashRange(slot),
-        state.getIndexStore().getEndOffset(subscription.getQueues().getQueueId(slot)),
+        state.getQueueTable().getSeals().isSealed(queueId) ? 0 : state.getIndexStore().getEndOffset(queueId),
         LeasedKeys.ALL,
         /* isConfirmed= */ false,
         /* importPosition= */ 0);

@@ -50,7 +50,7 @@ public final class Member {
   }
 
   /** Returns the mutable list of the member's subscriptions. */
-  List<Subscription> getSubscriptions() {
+  public List<Subscription> getSubscriptions() {
     return subscriptions;
   }
 
@@ -89,7 +89,7 @@ public final class Member {
   }
 
   /** Returns false for a client of release 0.3, and until another has declared it. */
-  boolean obeysKeyLeases() {
+  public boolean obeysKeyLeases() {
     return obeysKeyLeases;
   }
 

@@ -15,7 +15,10 @@ public interface MigrationRules {
   /** On the leader, returns whether the queue's owner may not handle any of its messages yet. */
   boolean isWithheld(Subscription subscription, int queueId);
 
-  /** On the leader, throws if {@code join} may not start a subscription at the latest yet. */
+  /** During apply, returns whether a client of release 0.3 may not own the queue. */
+boolean excludesOldMembers(Subscription subscription, int queueId);
+
+/** On the leader, throws if {@code join} may not start a subscription at the latest yet. */
   void checkLatestStart(JoinGroupRequest join);
 
   /** On the leader, returns the command for {@code request}. */

@@ -1,5 +1,6 @@
 package io.pomelo.broker.consumer.state;
 
+import java.util.function.BiPredicate;
 import io.pomelo.broker.core.ShardFreeze;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -24,16 +25,16 @@ public final class QueueAssigner {
   private final Set<Member> changedMembers = new LinkedHashSet<>();
   private final Predicate<Subscription> isWithheld;
   private final ShardFreeze freeze;
-  private final Set<Integer> drainingQueueIds;
+  private final BiPredicate<Subscription, Integer> needsKeyLeases;
 
   /**
    * No queue of a subscription is granted while it {@code isWithheld}. Only a member that obeys key
-   * leases gets one of {@code drainingQueueIds}.
+   * leases gets a queue whose id {@code needsKeyLeases} accepts.
    */
   public QueueAssigner(
-      Predicate<Subscription> isWithheld, ShardFreeze freeze, Set<Integer> drainingQueueIds) {
+      Predicate<Subscription> isWithheld, ShardFreeze freeze, BiPredicate<Subscription, Integer> needsKeyLeases) {
     this.freeze = freeze;
-    this.drainingQueueIds = drainingQueueIds;
+    this.needsKeyLeases = needsKeyLeases;
     this.isWithheld = isWithheld;
   }
 
@@ -99,7 +100,7 @@ public final class QueueAssigner {
       int rank = subscription.findRank(owner);
       if (freeQuotas[rank] > 0
           && (owner.obeysKeyLeases()
-              || !drainingQueueIds.contains(subscription.getQueues().getQueueId(slot)))) {
+              || !needsKeyLeases.test(subscription, subscription.getQueues().getQueueId(slot)))) {
         freeQuotas[rank]--;
       } else {
         markChanged(owner);
@@ -125,7 +126,7 @@ public final class QueueAssigner {
       Member member = subscription.getMembers().get(rank);
       int queueId = subscription.getQueues().getQueueId(slot);
       if (member.obeysKeyLeases()
-          || !(leasesBySlot.containsKey(slot) || drainingQueueIds.contains(queueId))) {
+          || !(leasesBySlot.containsKey(slot) || needsKeyLeases.test(subscription, queueId))) {
         markChanged(member);
         freeze.recordChange(queueId);
         ownership.assignQueue(slot, member, member.getVersion());

@@ -238,7 +238,7 @@ class AssignmentTest {
         subscription.addMember(
             new Member(i + 1, Math.floorMod(i - groupId, memberCount), group, 0));
       }
-      new QueueAssigner(_ -> false, new ShardFreeze(), Set.of()).rebalanceQueues(subscription);
+      new QueueAssigner(_ -> false, new ShardFreeze(), (_, _) -> false).rebalanceQueues(subscription);
       for (Member member : subscription.getMembers()) {
         queueCounts[(int) member.getMemberId()] +=
             member.getAssignmentSince(0, 0).assignedQueues().size();
