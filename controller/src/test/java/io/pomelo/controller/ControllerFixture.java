@@ -15,6 +15,7 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.GroupLoad;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.GrowthStatus;
+import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.growth.SynchronizeGroupRequest;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.AbandonGroupsRequest;
@@ -69,6 +70,7 @@ final class ControllerFixture {
   Consumer<NodeRequestSender.Callback> reservationHandler = _ -> {};
 
   int givenUpQueueCount;
+  List<GrowthWait> groupWaits = List.of();
   private long operationCount;
 
   ControllerFixture(int groupCount) {
@@ -114,6 +116,11 @@ final class ControllerFixture {
         encodeValue(new CatalogStep(getMetadata().getVersion(), action, List.of(ids))),
         0,
         0);
+  }
+
+  /** Applies a request as if a leader of release 0.3.0 had admitted it. */
+  void applyOldChange(FrameType type, Encodable body) {
+    controller.apply(type.getCode(), encodeValue(body), 0, 0);
   }
 
   /** Lets every group report once, and the controller take its next step. */
@@ -252,7 +259,7 @@ final class ControllerFixture {
             groupId,
             appliedVersion,
             List.of(),
-            List.of(),
+            groupWaits,
             groupBudgetBytes,
             groupFormatVersion,
             moves,

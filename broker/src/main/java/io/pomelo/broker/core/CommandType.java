@@ -90,8 +90,8 @@ public final class CommandType {
   /** The body is an OwnerRequest. */
   public static final int REPORT_OWNED_ATTEMPTS = 189;
 
-/** The body is an OldMemberGuard.Completion. */
-public static final int COMPLETE_UNOWNED_HANDOVERS = 196;
+  /** The body is an OldMemberGuard.Completion. */
+  public static final int COMPLETE_UNOWNED_HANDOVERS = 196;
 
   /** The body is the i64 lowest first id and the i64 restore generation; see {@link RecordIds}. */
   public static final int BEGIN_ID_EPOCH = 144;

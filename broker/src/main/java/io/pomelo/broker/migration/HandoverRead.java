@@ -220,10 +220,10 @@ final class HandoverRead implements QueueIndexStore.ReadCallback {
     for (int index = 0;
         index < entries.getCount() && entries.getFirstOffset() + index < run.endOffset();
         index++) {
-if (!entries.isPresent(index)) {
-continue;
-}
-int key = entries.getLowKeyHash(index);
+      if (!entries.isPresent(index)) {
+        continue;
+      }
+      int key = entries.getLowKeyHash(index);
       run.keys().unacknowledged().add(key);
       if (entries.getPosition(index) < entries.getVisiblePosition(index)
           && timerKeys.contains(key)) {

@@ -1,6 +1,5 @@
 package io.pomelo.broker.migration;
 
-import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.TopicLookup;
 import io.pomelo.broker.core.BrokerContext;
@@ -14,6 +13,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.DescribeHandoverRequest;
 import io.pomelo.protocol.growth.HandoverState;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 
 /** Serves DESCRIBE_HANDOVER. */
@@ -76,8 +76,8 @@ final class HandoverService {
 
   private void describeQueues(Request request, DescribeHandoverRequest query) {
     checkLayout(query);
-String consumerGroup = query.consumerGroup();
-HandoverRead read =
+    String consumerGroup = query.consumerGroup();
+    HandoverRead read =
         new HandoverRead(
             queues.getIndexStore(), context.recordReader(), request, query.timerKeys());
     for (int index = 0; index < query.queueIds().size(); index++) {
@@ -102,22 +102,25 @@ HandoverRead read =
   }
 
   /**
- * During the conversion, a missing queue may have been gathered elsewhere, and the sender of an old
- * layout may not know all parts of a split one. Neither may pass for a finished predecessor.
- */
-private void checkLayout(DescribeHandoverRequest query) {
-if (!queues.getMetadata().getShards().isEnabled()) {
-return;
-}
-for (int queueId : query.queueIds()) {
-TopicMetadata topic = queues.findTopic(queueId);
-if (topic == null || topic.layoutVersion() > query.requiredMetadataVersion()) {
-throw new PomeloException(ErrorCode.METADATA_STALE, "the layout of sealed queue id %d has changed since metadata version %d".formatted(queueId, query.requiredMetadataVersion()));
-}
-}
-}
+   * During the conversion, a missing queue may have been gathered elsewhere, and the sender of an
+   * old layout may not know all parts of a split one. Neither may pass for a finished predecessor.
+   */
+  private void checkLayout(DescribeHandoverRequest query) {
+    if (!queues.getMetadata().getShards().isEnabled()) {
+      return;
+    }
+    for (int queueId : query.queueIds()) {
+      TopicMetadata topic = queues.findTopic(queueId);
+      if (topic == null || topic.layoutVersion() > query.requiredMetadataVersion()) {
+        throw new PomeloException(
+            ErrorCode.METADATA_STALE,
+            "the layout of sealed queue id %d has changed since metadata version %d"
+                .formatted(queueId, query.requiredMetadataVersion()));
+      }
+    }
+  }
 
-private void addQueue(HandoverRead read, DescribeHandoverRequest query, int index) {
+  private void addQueue(HandoverRead read, DescribeHandoverRequest query, int index) {
     int queueId = query.queueIds().get(index);
     String consumerGroup = query.consumerGroup();
     if (queues.findTopic(queueId) == null || !queues.getSeals().isSealed(queueId)) {

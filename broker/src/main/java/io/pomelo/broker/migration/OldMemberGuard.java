@@ -1,24 +1,23 @@
 package io.pomelo.broker.migration;
 
-import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.protocol.growth.GroupReport;
-import io.pomelo.protocol.growth.GrowthWait;
-import io.pomelo.broker.consumer.state.Member;
-import io.pomelo.broker.consumer.state.Subscription;
+import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.consumer.state.GroupDirectory;
 import io.pomelo.broker.consumer.state.GroupState;
+import io.pomelo.broker.consumer.state.Member;
+import io.pomelo.broker.consumer.state.Subscription;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
-import io.pomelo.raft.machine.Proposer;
-import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.growth.GroupReport;
+import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.inspection.SubscriptionId;
-import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.raft.machine.Proposer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Keeps the consumers of release 0.3 out of the queues whose predecessors are unfinished, while the
@@ -29,13 +28,16 @@ final class OldMemberGuard {
   private static final long SCAN_INTERVAL_MS = 200;
 
   /**
-   * Marks the predecessors of {@code queueIds} as finished, unless the subscription has changed since {@code subscriptionVersion}, and then assigns its queues again.
+   * Marks the predecessors of {@code queueIds} as finished, unless the subscription has changed
+   * since {@code subscriptionVersion}, and then assigns its queues again.
    */
   record Completion(SubscriptionId id, long subscriptionVersion, List<Integer> queueIds)
       implements Encodable {
     static Completion decode(ByteBuf source) {
       return new Completion(
-          SubscriptionId.decode(source), source.readLong(), Wire.readList(source, Wire::readVarInt));
+          SubscriptionId.decode(source),
+          source.readLong(),
+          Wire.readList(source, Wire::readVarInt));
     }
 
     @Override
@@ -63,7 +65,9 @@ final class OldMemberGuard {
     this.successors = successors;
     this.gate = gate;
     directory = state.getDirectory();
-    context.dispatcher().registerCommandHandler(CommandType.COMPLETE_UNOWNED_HANDOVERS, this::applyCompletion);
+    context
+        .dispatcher()
+        .registerCommandHandler(CommandType.COMPLETE_UNOWNED_HANDOVERS, this::applyCompletion);
   }
 
   boolean excludesOldMembers(Subscription subscription, int queueId) {
@@ -83,7 +87,11 @@ final class OldMemberGuard {
       if (slots.length > 0) {
         gate.requestRound(subscription.getId());
       }
-      if (Arrays.stream(slots).anyMatch(slot -> hasOldOwner(subscription, slot) && !subscription.getOwnership().isRevoked(slot))) {
+      if (Arrays.stream(slots)
+          .anyMatch(
+              slot ->
+                  hasOldOwner(subscription, slot)
+                      && !subscription.getOwnership().isRevoked(slot))) {
         new Completion(subscription.getId(), 0, List.of()).proposeTo(context.proposer());
       }
     }
@@ -92,9 +100,12 @@ final class OldMemberGuard {
   /** Returns the subscriptions for whose release of an excluded queue the conversion must wait. */
   List<GrowthWait> listWaits() {
     return listGuardedSubscriptions().stream()
-        .filter(subscription -> streamExcludedSlots(subscription).anyMatch(slot -> hasOldOwner(subscription, slot)))
+        .filter(
+            subscription ->
+                streamExcludedSlots(subscription).anyMatch(slot -> hasOldOwner(subscription, slot)))
         .limit(GroupReport.MAX_WAITS)
-        .map(subscription ->
+        .map(
+            subscription ->
                 new GrowthWait(
                     context.groupId(),
                     GrowthWait.Cause.SEALED_QUEUES,
@@ -123,7 +134,8 @@ final class OldMemberGuard {
 
   private IntStream streamExcludedSlots(Subscription subscription) {
     return IntStream.range(0, subscription.getQueues().getSlotCount())
-        .filter(slot -> excludesOldMembers(subscription, subscription.getQueues().getQueueId(slot)));
+        .filter(
+            slot -> excludesOldMembers(subscription, subscription.getQueues().getQueueId(slot)));
   }
 
   private static boolean hasOldOwner(Subscription subscription, int slot) {
@@ -137,7 +149,8 @@ final class OldMemberGuard {
     if (subscription == null) {
       return true;
     }
-    if (directory.getVersionsByTopicId().getOrDefault(completion.id().topicId(), 0L) <= completion.subscriptionVersion()
+    if (directory.getVersionsByTopicId().getOrDefault(completion.id().topicId(), 0L)
+            <= completion.subscriptionVersion()
         && successors.streamSuspensions(completion.id()).findAny().isEmpty()) {
       for (int queueId : completion.queueIds()) {
         if (subscription.getQueues().equals(directory.findTopicOfQueue(queueId))) {

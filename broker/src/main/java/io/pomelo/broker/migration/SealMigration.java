@@ -48,7 +48,7 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
   private final SuccessorProgress successors;
   private final SuccessorGate gate;
   private final OldMemberGuard oldMembers;
-private final SuccessorLocks locks;
+  private final SuccessorLocks locks;
   private final SubscriptionHandover inheritance;
   private final SuspensionService suspensions;
   private final StartAligner startAligner;
@@ -82,7 +82,7 @@ private final SuccessorLocks locks;
     successors = new SuccessorProgress(context.groupId(), state);
     gate = new SuccessorGate(context, state, successors);
     oldMembers = new OldMemberGuard(context, state, successors, gate);
-locks = new SuccessorLocks(context, state, successors);
+    locks = new SuccessorLocks(context, state, successors);
     inheritance = new SubscriptionHandover(context, queues, state);
     suspensions = new SuspensionService(context, state);
     startAligner = new StartAligner(context, state, successors);
@@ -106,19 +106,19 @@ locks = new SuccessorLocks(context, state, successors);
       }
       startAligner.poll(sender);
       oldMembers.poll();
-gate.poll(sender);
+      gate.poll(sender);
     }
   }
 
   @Override
   public boolean isWithheld(Subscription subscription, int queueId) {
     return gate.isWithheld(subscription, queueId);
-}
+  }
 
-@Override
-public boolean excludesOldMembers(Subscription subscription, int queueId) {
-return oldMembers.excludesOldMembers(subscription, queueId);
-}
+  @Override
+  public boolean excludesOldMembers(Subscription subscription, int queueId) {
+    return oldMembers.excludesOldMembers(subscription, queueId);
+  }
 
   /**
    * Throws the retryable OVERLOADED if a new subscription of {@code join} may need {@link
@@ -191,7 +191,8 @@ return oldMembers.excludesOldMembers(subscription, queueId);
     return new GroupReport(
         context.groupId(),
         inheritance.getInheritedVersion(),
-        finishedQueueIds, isConverting() ? oldMembers.listWaits() : waits,
+        finishedQueueIds,
+        isConverting() ? oldMembers.listWaits() : waits,
         context.memory().getBudgetBytes(),
         context.log().getFormatVersion(),
         List.of(),
@@ -223,12 +224,14 @@ return oldMembers.excludesOldMembers(subscription, queueId);
     }
   }
 
-  /** Once the metadata has shards, a sealed queue is converted, and no longer removed when empty. */
-private boolean isConverting() {
-return queues.getMetadata().getShards().isEnabled();
-}
+  /**
+   * Once the metadata has shards, a sealed queue is converted, and no longer removed when empty.
+   */
+  private boolean isConverting() {
+    return queues.getMetadata().getShards().isEnabled();
+  }
 
-/** Returns whether the pass has ended. */
+  /** Returns whether the pass has ended. */
   private boolean advanceScan(SealedRangeScan runningScan) {
     try {
       if (!runningScan.advanceScan()) {

@@ -197,13 +197,13 @@ final class SealedHoldMonitor implements ExpiryDelays {
     TopicHolds previous = holdsByTopicId.get(topic.topicId());
     if (previous != null) {
       previous.retainedBatches.removeIf(batch -> isRemoved(batch, topic));
-}
-if (previous != null && queueTable.getMetadata().getShards().isEnabled()) {
-// The conversion gives the sealed queues other ids, so all are asked again.
-pendingBatches.removeIf(batch -> batch.topicId() == topic.topicId());
-batchesAwaitingExpiry.removeIf(batch -> batch.topicId() == topic.topicId());
-holdsByTopicId.remove(topic.topicId());
-}
+    }
+    if (previous != null && queueTable.getMetadata().getShards().isEnabled()) {
+      // The conversion gives the sealed queues other ids, so all are asked again.
+      pendingBatches.removeIf(batch -> batch.topicId() == topic.topicId());
+      batchesAwaitingExpiry.removeIf(batch -> batch.topicId() == topic.topicId());
+      holdsByTopicId.remove(topic.topicId());
+    }
     if (topic.sealedRanges().isEmpty()) {
       return;
     }

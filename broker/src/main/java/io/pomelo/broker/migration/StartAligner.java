@@ -1,6 +1,5 @@
 package io.pomelo.broker.migration;
 
-import io.pomelo.protocol.metadata.QueueRange;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.consumer.state.AssignmentSuspensions.Suspension;
 import io.pomelo.broker.consumer.state.GroupState;
@@ -22,6 +21,7 @@ import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -65,7 +65,7 @@ final class StartAligner {
       return;
     }
     alignments.keySet().retainAll(state.getSuspensions());
-alignments.values().removeIf(Alignment::isOutdated);
+    alignments.values().removeIf(Alignment::isOutdated);
     for (Suspension suspension : state.getSuspensions()) {
       if (suspension.awaitsAlignment()) {
         alignments.computeIfAbsent(suspension, Alignment::new);
@@ -125,7 +125,7 @@ alignments.values().removeIf(Alignment::isOutdated);
   private final class Alignment {
     private final Suspension suspension;
     private final SubscriptionId id;
-private final List<QueueRange> sealedRanges;
+    private final List<QueueRange> sealedRanges;
     private final Deque<List<QueueMetadata>> undescribedBatches = new ArrayDeque<>();
     private final Deque<QueueMetadata> unscannedQueues = new ArrayDeque<>();
     private final Map<Integer, List<Integer>> keysByQueueIndex = new HashMap<>();
@@ -146,8 +146,8 @@ private final List<QueueRange> sealedRanges;
     Alignment(Suspension suspension) {
       this.suspension = suspension;
       id = suspension.subscription();
-sealedRanges = listSealedRanges();
-Subscription subscription = state.getDirectory().findSubscription(id);
+      sealedRanges = listSealedRanges();
+      Subscription subscription = state.getDirectory().findSubscription(id);
       TopicMetadata topic = state.getQueueTable().findTopicById(id.topicId());
       if (subscription == null || topic == null) {
         return;
@@ -172,16 +172,17 @@ Subscription subscription = state.getDirectory().findSubscription(id);
     }
 
     /** Returns whether the conversion has split, moved or merged sealed queues since the start. */
-boolean isOutdated() {
-return state.getQueueTable().getMetadata().getShards().isEnabled() && !sealedRanges.equals(listSealedRanges());
-}
+    boolean isOutdated() {
+      return state.getQueueTable().getMetadata().getShards().isEnabled()
+          && !sealedRanges.equals(listSealedRanges());
+    }
 
-private List<QueueRange> listSealedRanges() {
-TopicMetadata topic = state.getQueueTable().findTopicById(id.topicId());
-return topic == null ? List.of() : topic.sealedRanges();
-}
+    private List<QueueRange> listSealedRanges() {
+      TopicMetadata topic = state.getQueueTable().findTopicById(id.topicId());
+      return topic == null ? List.of() : topic.sealedRanges();
+    }
 
-boolean hasAligned(QueueMetadata queue) {
+    boolean hasAligned(QueueMetadata queue) {
       return (unscannedQueues.isEmpty()
               || unscannedQueues.getFirst().openedVersion() > queue.openedVersion())
           && (!isWaiting || scannedVersion > queue.openedVersion())

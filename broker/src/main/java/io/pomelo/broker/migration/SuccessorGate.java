@@ -78,11 +78,11 @@ final class SuccessorGate {
   }
 
   /** Makes the next round ask for the predecessors of the subscription's queues. */
-void requestRound(SubscriptionId id) {
-waitingIds.add(id);
-}
+  void requestRound(SubscriptionId id) {
+    waitingIds.add(id);
+  }
 
-/** Marks the successors of {@code request} as complete that a recent round has found to be. */
+  /** Marks the successors of {@code request} as complete that a recent round has found to be. */
   LockQueuesRequest prepareLocks(LockQueuesRequest request) {
     if (request.successors().stream()
         .anyMatch(successor -> successor.handover() != Handover.UNCHECKED)) {
@@ -151,8 +151,6 @@ waitingIds.add(id);
   private boolean isSuspended(SubscriptionId id) {
     return successors.streamSuspensions(id).findAny().isPresent();
   }
-
-  
 
   /** One query of the predecessors. A reset after its start voids the commands that it causes. */
   private final class Round {
@@ -229,7 +227,7 @@ waitingIds.add(id);
               .mapToObj(batch::get)
               .collect(Collectors.toSet());
       Map<Long, List<Integer>> queueIdsByOwner = new TreeMap<>();
-List<Integer> unownedQueueIds = new ArrayList<>();
+      List<Integer> unownedQueueIds = new ArrayList<>();
       unfinishedByQueue.forEach(
           (queue, unfinished) -> {
             int queueId = queue.queueId();
@@ -239,18 +237,20 @@ List<Integer> unownedQueueIds = new ArrayList<>();
                 && subscription.getQueues().equals(directory.findTopicOfQueue(queueId))) {
               Member owner = subscription.getOwnership().findOwner(directory.getSlot(queueId));
               if (owner == null) {
-unownedQueueIds.add(queueId);
-} else {
-queueIdsByOwner
+                unownedQueueIds.add(queueId);
+              } else {
+                queueIdsByOwner
                     .computeIfAbsent(owner.getMembershipId(), _ -> new ArrayList<>())
                     .add(queueId);
               }
             }
           });
-      if (!unownedQueueIds.isEmpty() && state.getQueueTable().getMetadata().getShards().isEnabled()) {
-new OldMemberGuard.Completion(id, subscriptionVersion, unownedQueueIds).proposeTo(context.proposer());
-}
-queueIdsByOwner.forEach(
+      if (!unownedQueueIds.isEmpty()
+          && state.getQueueTable().getMetadata().getShards().isEnabled()) {
+        new OldMemberGuard.Completion(id, subscriptionVersion, unownedQueueIds)
+            .proposeTo(context.proposer());
+      }
+      queueIdsByOwner.forEach(
           (membershipId, queueIds) ->
               context
                   .proposer()

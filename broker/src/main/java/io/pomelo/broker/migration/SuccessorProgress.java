@@ -58,14 +58,14 @@ final class SuccessorProgress {
   }
 
   /** Returns whether the subscription has yet to finish a predecessor of an existing queue. */
-boolean awaitsPredecessors(Subscription subscription, int queueId) {
-TopicMetadata topic = Objects.requireNonNull(queueTable.findTopic(queueId));
-return !topic.sealedRanges().isEmpty()
-&& !subscription.getProgress().isHandoverComplete(directory.getSlot(queueId))
-&& topic.hasPredecessors(Objects.requireNonNull(topic.findQueue(brokerGroupId, queueId)));
-}
+  boolean awaitsPredecessors(Subscription subscription, int queueId) {
+    TopicMetadata topic = Objects.requireNonNull(queueTable.findTopic(queueId));
+    return !topic.sealedRanges().isEmpty()
+        && !subscription.getProgress().isHandoverComplete(directory.getSlot(queueId))
+        && topic.hasPredecessors(Objects.requireNonNull(topic.findQueue(brokerGroupId, queueId)));
+  }
 
-/** Returns when the group's subscription to the queue began at the latest, or Long.MAX_VALUE. */
+  /** Returns when the group's subscription to the queue began at the latest, or Long.MAX_VALUE. */
   long getLatestStartMs(String consumerGroup, int queueId) {
     TopicQueues topic = directory.findTopicOfQueue(queueId);
     if (topic == null) {

@@ -1,10 +1,10 @@
 package io.pomelo.broker.queue;
 
-import java.util.Collections;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +14,8 @@ import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * What an update does to the queues that a topic had in one group. It follows from the two
- * layouts alone, so a group may skip the versions between them.
+ * What an update does to the queues that a topic had in one group. It follows from the two layouts
+ * alone, so a group may skip the versions between them.
  *
  * @param departures the queues that another group has now
  */
@@ -51,7 +51,10 @@ record LayoutDifference(List<QueueSplit> splits, List<QueueMetadata> departures)
     }
     List<QueueSplit> splits = new ArrayList<>();
     List<QueueMetadata> departures = new ArrayList<>();
-    for (QueueMetadata old : oldByGenerationAndStart.values().stream().flatMap(queues -> queues.values().stream()).toList()) {
+    for (QueueMetadata old :
+        oldByGenerationAndStart.values().stream()
+            .flatMap(queues -> queues.values().stream())
+            .toList()) {
       QueueMetadata kept = keptQueues.get(old);
       HashRange range = kept == null ? old.hashRange() : kept.hashRange();
       List<QueueMetadata> children = childrenByParent.getOrDefault(old, List.of());

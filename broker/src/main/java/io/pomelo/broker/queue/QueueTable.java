@@ -346,10 +346,13 @@ public final class QueueTable implements BrokerComponent {
     return group == null ? GroupStatus.ACTIVE : group.status();
   }
 
-  /** If the message that was just published is in a sealed queue, makes the successors wait for it. */
-public void extendHandover(int namedQueueId, long position, long keyHash) {
-int queueId = seals.hasSealedQueues() ? resolveQueue(namedQueueId, position, keyHash) : NO_QUEUE;
-if (queueId != NO_QUEUE && seals.isSealed(queueId)) {
+  /**
+   * If the message that was just published is in a sealed queue, makes the successors wait for it.
+   */
+  public void extendHandover(int namedQueueId, long position, long keyHash) {
+    int queueId =
+        seals.hasSealedQueues() ? resolveQueue(namedQueueId, position, keyHash) : NO_QUEUE;
+    if (queueId != NO_QUEUE && seals.isSealed(queueId)) {
       seals.setHandoverOffset(queueId, indexStore.getEndOffset(queueId));
     }
   }
@@ -827,11 +830,17 @@ if (queueId != NO_QUEUE && seals.isSealed(queueId)) {
         hasKeptRange = true;
       } else {
         // A sealed queue that is split or gathered is left to splitAndHandOver.
-List<QueueMetadata> removed = old.listQueues().stream().filter(queue -> context.log().getFormatVersion() < FormatVersion.V4 || !topic.hasSealedPartOf(queue)).toList();
-hasKeptRange |= removed.size() < old.queueCount();
-deleteSealedQueues(removed);
-}
-}
+        List<QueueMetadata> removed =
+            old.listQueues().stream()
+                .filter(
+                    queue ->
+                        context.log().getFormatVersion() < FormatVersion.V4
+                            || !topic.hasSealedPartOf(queue))
+                .toList();
+        hasKeptRange |= removed.size() < old.queueCount();
+        deleteSealedQueues(removed);
+      }
+    }
     if (!hasKeptRange && previous != null && context.log().getFormatVersion() < FormatVersion.V4) {
       endOffsetEpoch(previous);
     }
@@ -841,19 +850,19 @@ deleteSealedQueues(removed);
   }
 
   private void deleteSealedQueues(List<QueueMetadata> removed) {
-if (!removed.isEmpty()) {
-rangeRemovalListeners.forEach(Runnable::run);
-}
-for (QueueMetadata queue : removed) {
-// A restored group may skip the versions in which the queue was sealed.
-if (context.log().getFormatVersion() >= FormatVersion.V3) {
-seals.sealRow(queue.queueId());
-}
-deleteQueue(queue.queueId());
-}
-}
+    if (!removed.isEmpty()) {
+      rangeRemovalListeners.forEach(Runnable::run);
+    }
+    for (QueueMetadata queue : removed) {
+      // A restored group may skip the versions in which the queue was sealed.
+      if (context.log().getFormatVersion() >= FormatVersion.V3) {
+        seals.sealRow(queue.queueId());
+      }
+      deleteQueue(queue.queueId());
+    }
+  }
 
-/** A restored group may skip the versions between a range's removal and the reuse of its id. */
+  /** A restored group may skip the versions between a range's removal and the reuse of its id. */
   private boolean isSameRange(QueueRange range, QueueRange old) {
     return range.firstQueueId() == old.firstQueueId()
         && (range.openedVersion() == old.openedVersion()

@@ -1,18 +1,19 @@
 package io.pomelo.broker.transaction;
 
-import org.jspecify.annotations.Nullable;
-import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the held messages of sealed queues. A sealed queue gains none but by a split or a gather, so one scan for each
- * state of the metadata suffices, and the send path maintains no index for this.
+ * Finds the held messages of sealed queues. A sealed queue gains none but by a split or a gather,
+ * so one scan for each state of the metadata suffices, and the send path maintains no index for
+ * this.
  */
 public final class SealedQueueHolds {
   /** A row is reused once its message is released, so the position is compared too. */
@@ -66,16 +67,21 @@ public final class SealedQueueHolds {
         || messages.getPosition(hold.row()) != hold.position();
   }
 
-  @SuppressWarnings("ReferenceEquality") // A decided gather changes the instance, but not the version.
-private void scanIfOutdated() {
-if (scannedMetadata == queues.getMetadata()) {
+  @SuppressWarnings(
+      "ReferenceEquality") // A decided gather changes the instance, but not the version.
+  private void scanIfOutdated() {
+    if (scannedMetadata == queues.getMetadata()) {
       return;
     }
     scannedMetadata = queues.getMetadata();
     holdsByQueueId.clear();
     for (int row = 0; row < messages.getRowLimit(); row++) {
-      int queueId = messages.getSize(row) == 0 ? QueueTable.NO_QUEUE : queues.resolveQueue(messages.getQueueId(row), messages.getPosition(row), messages.getKeyHash(row));
-if (queueId != QueueTable.NO_QUEUE && queues.getSeals().isSealed(queueId)) {
+      int queueId =
+          messages.getSize(row) == 0
+              ? QueueTable.NO_QUEUE
+              : queues.resolveQueue(
+                  messages.getQueueId(row), messages.getPosition(row), messages.getKeyHash(row));
+      if (queueId != QueueTable.NO_QUEUE && queues.getSeals().isSealed(queueId)) {
         holdsByQueueId
             .computeIfAbsent(queueId, _ -> new ArrayList<>())
             .add(new Hold(row, messages.getPosition(row)));

@@ -28,6 +28,7 @@ import io.pomelo.protocol.metadata.LayoutEditor;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.SealedLayout;
 import io.pomelo.protocol.metadata.ShardMove;
 import io.pomelo.protocol.metadata.ShardTable;
 import io.pomelo.protocol.metadata.TopicConfig;
@@ -41,6 +42,7 @@ import io.pomelo.raft.machine.LocalReplicatedLog;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -100,6 +102,11 @@ final class MoveCluster implements AutoCloseable {
 
   /** Creates the topic in group 0, with a subscription that consumes nothing. */
   MoveCluster(int queueCount, BrokerOptions options) {
+    this(queueCount, options, /* hasShards= */ true);
+  }
+
+  /** Without shards, the metadata is that of release 0.3, and {@link #sealQueues} changes it. */
+  MoveCluster(int queueCount, BrokerOptions options, boolean hasShards) {
     published =
         ClusterMetadata.createInitial(
             new UUID(1, 1),
@@ -113,7 +120,9 @@ final class MoveCluster implements AutoCloseable {
     for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
       groups.add(new BrokerFixture(options, groupId, published));
     }
-    editLayout(LayoutEditor::enableShards);
+    if (hasShards) {
+      enableShards();
+    }
     createTopic(TOPIC, queueCount, 0);
     synchronizeMetadata();
     TestMember member = TestMember.joinGroup(groups.getFirst(), "billing", 1, getTopic());
@@ -156,7 +165,7 @@ final class MoveCluster implements AutoCloseable {
 
   /** Creates a topic whose queues are in shard {@code shardId}. */
   void createTopic(String name, int queueCount, int shardId) {
-    int groupId = getShards().getShard(shardId).groupId();
+    int groupId = getShards().isEnabled() ? getShards().getShard(shardId).groupId() : shardId;
     QueueRange range =
         new QueueRange(groupId, allocateIds(groupId, queueCount), queueCount, HashRange.ALL)
             .withShardId(shardId);
@@ -187,6 +196,61 @@ final class MoveCluster implements AutoCloseable {
                 .splitQueues(TOPIC, new TreeSet<>(List.of(hash)), this::allocateIds)
                 .detachQueues(TOPIC, shardId, new HashRange(hash, HashRange.ALL.end())));
     return getShards().nextShardId() - 1;
+  }
+
+  /** Seals all open queues, and divides the hashes among successors in {@code groupIds}. */
+  void sealQueues(int queuesPerGroup, int... groupIds) {
+    TopicMetadata topic = getTopic();
+    List<QueueRange> successors =
+        IntStream.range(0, groupIds.length)
+            .mapToObj(
+                index ->
+                    new QueueRange(
+                        groupIds[index],
+                        allocateIds(groupIds[index], queuesPerGroup),
+                        queuesPerGroup,
+                        HashRange.ALL.getPart(index, groupIds.length)))
+            .toList();
+    published =
+        published.changeLayouts(
+            List.of(
+                topic.createLayoutChange(
+                    published.getVersion() + 1, topic.queueRanges(), successors)));
+    synchronizeMetadata();
+    runUntil(
+        "the successors have the subscriptions",
+        () ->
+            groups.stream()
+                .noneMatch(group -> group.getBroker().getQueues().getSeals().hasInheritances()));
+  }
+
+  void enableShards() {
+    editLayout(LayoutEditor::enableShards);
+  }
+
+  void splitSealedQueues() {
+    editLayout(editor -> editor.splitSealedQueues(TOPIC, this::allocateIds));
+  }
+
+  /** Begins to gather the first misplaced sealed range, and others that take the same way. */
+  void beginGather() {
+    TopicMetadata topic = getTopic();
+    QueueRange range = SealedLayout.listMisplacedRanges(topic).getFirst();
+    editLayout(
+        editor ->
+            editor.beginGather(
+                SealedLayout.getSuccessor(topic, range).shardId(),
+                range.groupId(),
+                this::allocateIds));
+  }
+
+  /** Finishes the running gather, and runs those that remain. */
+  void gatherQueues() {
+    awaitMoves();
+    while (!SealedLayout.isGathered(getTopic())) {
+      beginGather();
+      awaitMoves();
+    }
   }
 
   long beginMove(int shardId, int targetGroupId) {
@@ -343,10 +407,14 @@ final class MoveCluster implements AutoCloseable {
     };
   }
 
-  /** Reads every queue of the topic from its owner. No move may be undecided. */
+  /** Reads every queue of the topic from its owner, by generation. No move may be undecided. */
   List<Delivery> readDeliveries() {
     List<Delivery> deliveries = new ArrayList<>();
-    for (QueueMetadata queue : getTopic().listQueues()) {
+    List<QueueMetadata> queues = new ArrayList<>(getTopic().listQueues());
+    queues.sort(
+        Comparator.comparingLong(
+            queue -> queue.isSealed() ? queue.openedVersion() : Long.MAX_VALUE));
+    for (QueueMetadata queue : queues) {
       QueueIndexStore index = getBroker(queue.groupId()).getQueues().getIndexStore();
       long endOffset = index.getEndOffset(queue.queueId());
       for (long offset = index.getStartOffset(queue.queueId()); offset < endOffset; ) {
@@ -451,16 +519,16 @@ final class MoveCluster implements AutoCloseable {
   }
 
   private void pollGroup(int groupId) {
-    getBroker(groupId)
-        .getPeers()
-        .setSender(
-            (nodeId, type, body, callback) -> {
-              ByteBuf bytes = Unpooled.buffer();
-              body.encode(bytes);
-              unsentCalls.add(new Call(groupId, nodeId, type, bytes, callback));
-              sentCalls.add(unsentCalls.getLast());
-            });
+    NodeRequestSender sender =
+        (nodeId, type, body, callback) -> {
+          ByteBuf bytes = Unpooled.buffer();
+          body.encode(bytes);
+          unsentCalls.add(new Call(groupId, nodeId, type, bytes, callback));
+          sentCalls.add(unsentCalls.getLast());
+        };
+    getBroker(groupId).getPeers().setSender(sender);
     getBroker(groupId).poll();
+    getBroker(groupId).getMigration().sendRequests(sender);
   }
 
   private void passMessages() {

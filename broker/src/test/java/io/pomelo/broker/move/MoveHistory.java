@@ -50,6 +50,8 @@ final class MoveHistory {
      */
     long schedulingIndex = -1;
 
+    boolean isInSealedQueue;
+
     Send(String key, String body, long dueMs, GlobalRecordId id) {
       this.key = key;
       this.body = body;
@@ -128,6 +130,11 @@ final class MoveHistory {
     return deliveries;
   }
 
+  /** Release 0.3 does not order the timers of a sealed queue with those of its successors. */
+  void recordSeal() {
+    sendsByBody.values().forEach(send -> send.isInSealedQueue = true);
+  }
+
   /** Decides all transactions, lets all timers fire, and checks the whole result. */
   void checkCompleteHistory() {
     commitsByTransaction.keySet().forEach(this::decideTransaction);
@@ -170,7 +177,10 @@ final class MoveHistory {
                 .filter(messages::contains)
                 .map(send -> send.body)
                 .toList());
-    List<Send> fired = deliveredOfKey.stream().filter(send -> send.schedulingIndex >= 0).toList();
+    List<Send> fired =
+        deliveredOfKey.stream()
+            .filter(send -> send.schedulingIndex >= 0 && !send.isInSealedQueue)
+            .toList();
     assertThat(fired)
         .extracting(send -> send.body)
         .isEqualTo(

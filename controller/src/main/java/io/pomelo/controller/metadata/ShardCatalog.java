@@ -200,11 +200,13 @@ public final class ShardCatalog {
       case BEGIN_MOVE ->
           isCurrent ? placer.beginMove(metadata, shards.getShard((int) step.id())) : metadata;
       case SPLIT_SEALED -> isCurrent ? placer.splitSealedQueues(metadata) : metadata;
-case BEGIN_GATHER -> {
-ShardStep.Gather gather = ShardStep.Gather.ofStepId(step.id());
-yield isCurrent ? placer.beginGather(metadata, gather.shardId(), gather.sourceGroupId()) : metadata;
-}
-case CANCEL_MOVE ->
+      case BEGIN_GATHER -> {
+        ShardStep.Gather gather = ShardStep.Gather.ofStepId(step.id());
+        yield isCurrent
+            ? placer.beginGather(metadata, gather.shardId(), gather.sourceGroupId())
+            : metadata;
+      }
+      case CANCEL_MOVE ->
           state == ShardMove.State.COPYING ? editor.cancelMove(step.id()).build() : metadata;
       case PUBLISH_HANDOVER ->
           move != null && move.isPending()

@@ -37,22 +37,24 @@ public record ShardStep(Action action, long shardsVersion, long id, List<ShardAs
     END_CANCELLED_MOVE,
     /** Removes a move whose published handover both groups have applied. */
     END_MOVE,
-/** Splits the sealed queues that have hashes of two groups. */
-SPLIT_SEALED,
-/** Begins to move sealed queues to the owner of their hashes; {@code id} is a {@link Gather}. */
-BEGIN_GATHER
-}
+    /** Splits the sealed queues that have hashes of two groups. */
+    SPLIT_SEALED,
+    /**
+     * Begins to move sealed queues to the owner of their hashes; {@code id} is a {@link Gather}.
+     */
+    BEGIN_GATHER
+  }
 
-/** The sealed queues that group {@code sourceGroupId} has of the shard {@code shardId}. */
-public record Gather(int sourceGroupId, int shardId) {
-public static Gather ofStepId(long id) {
-return new Gather((int) (id >>> Integer.SIZE), (int) id);
-}
+  /** The sealed queues that group {@code sourceGroupId} has of the shard {@code shardId}. */
+  public record Gather(int sourceGroupId, int shardId) {
+    public static Gather ofStepId(long id) {
+      return new Gather((int) (id >>> Integer.SIZE), (int) id);
+    }
 
-public long toStepId() {
-return (long) sourceGroupId << Integer.SIZE | shardId;
-}
-}
+    public long toStepId() {
+      return (long) sourceGroupId << Integer.SIZE | shardId;
+    }
+  }
 
   private static final List<Action> ACTIONS = List.of(Action.values());
 

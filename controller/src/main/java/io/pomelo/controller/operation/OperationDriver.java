@@ -1,11 +1,11 @@
 package io.pomelo.controller.operation;
 
-import io.pomelo.controller.metadata.ShardCatalog;
 import io.pomelo.controller.metadata.CatalogStep;
 import io.pomelo.controller.metadata.CatalogStep.Action;
 import io.pomelo.controller.metadata.MetadataCatalog;
 import io.pomelo.controller.metadata.MetadataCatalog.UnpublishedMove;
 import io.pomelo.controller.metadata.MetadataRecovery;
+import io.pomelo.controller.metadata.ShardCatalog;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.growth.GroupReport;
@@ -205,7 +205,8 @@ public final class OperationDriver {
     for (TopicMetadata topic : catalog.getMetadata().listTopics()) {
       List<QueueRange> finishedRanges =
           topic.sealedRanges().stream().filter(reports::isFinished).toList();
-      if (finishedRanges.isEmpty() || !ShardCatalog.listMovesOfTopic(catalog.getMetadata(), topic.name()).isEmpty()) {
+      if (finishedRanges.isEmpty()
+          || !ShardCatalog.listMovesOfTopic(catalog.getMetadata(), topic.name()).isEmpty()) {
         continue;
       }
       Set<Long> uninheritedVersions =

@@ -29,7 +29,6 @@ import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,7 +68,7 @@ public final class ReassignmentDriver {
   private final GroupReports reports;
   private final LayoutGate gate;
   private final MoveTracker tracker;
-private final SealConversion conversion;
+  private final SealConversion conversion;
   private final Map<Integer, Refusal> refusalsByShardId = new TreeMap<>();
   private final List<Request> dryRuns = new ArrayList<>();
   private final List<ShardMove> cancelledMoves = new ArrayList<>();
@@ -78,8 +77,6 @@ private final SealConversion conversion;
 
   /** A step that opens queues may wait in the gate, while the steps of running moves continue. */
   private boolean isGatedStepInFlight;
-
-  
 
   ReassignmentDriver(
       MetadataCatalog catalog,
@@ -94,7 +91,7 @@ private final SealConversion conversion;
     this.reports = reports;
     gate = new LayoutGate(catalog, clock);
     tracker = new MoveTracker(reports, clock);
-conversion = new SealConversion(catalog, reports);
+    conversion = new SealConversion(catalog, reports);
   }
 
   /** Proposes a split once the topic's moves have ended and the groups have memory for it. */
@@ -162,21 +159,21 @@ conversion = new SealConversion(catalog, reports);
     boolean isIdle = metadata.getShards().moves().isEmpty();
     boolean needsPlan = catalog.getShards().needsPlan(metadata);
     advanceSurvey(metadata, needsPlan && mayChangeLayout && isIdle && conversion.isComplete());
-SealConversion.Step conversionStep = mayChangeLayout ? conversion.findNextStep() : null;
-if (conversionStep != null) {
-LOGGER.info("Converting sealed queues: {}", conversionStep.action());
-submitStep(conversionStep.action(), conversionStep.id(), List.of());
-}
-if (needsPlan || !mayChangeLayout || !conversion.isComplete()) {
-return;
-}
+    SealConversion.Step conversionStep = mayChangeLayout ? conversion.findNextStep() : null;
+    if (conversionStep != null) {
+      LOGGER.info("Converting sealed queues: {}", conversionStep.action());
+      submitStep(conversionStep.action(), conversionStep.id(), List.of());
+    }
+    if (needsPlan || !mayChangeLayout || !conversion.isComplete()) {
+      return;
+    }
     List<Shard> misplaced = listMisplacedShards(metadata);
-    if (!misplaced.isEmpty() ) {
+    if (!misplaced.isEmpty()) {
       misplaced.stream()
           .filter(shard -> canBeginMove(metadata, shard))
           .findFirst()
           .ifPresent(shard -> submitStep(Action.BEGIN_MOVE, shard.shardId(), List.of()));
-    } else if (isIdle && catalog.getShards().needsAlignment() ) {
+    } else if (isIdle && catalog.getShards().needsAlignment()) {
       submitStep(Action.ALIGN_TOPICS, 0, List.of());
     }
   }
@@ -186,7 +183,9 @@ return;
     boolean isGated =
         step.action() == Action.APPLY_PLAN
             || step.action() == Action.ALIGN_TOPICS
-            || step.action() == Action.BEGIN_MOVE || step.action() == Action.SPLIT_SEALED || step.action() == Action.BEGIN_GATHER;
+            || step.action() == Action.BEGIN_MOVE
+            || step.action() == Action.SPLIT_SEALED
+            || step.action() == Action.BEGIN_GATHER;
     if (isGated) {
       isGatedStepInFlight = false;
       gate.onStepApplied();
@@ -217,7 +216,8 @@ return;
       case APPLY_PLAN -> catalog.getShards().needsPlan(metadata);
       case ALIGN_TOPICS -> catalog.getShards().needsAlignment();
       case SPLIT_SEALED, BEGIN_GATHER -> conversion.needsStep(action);
-case BEGIN_MOVE -> metadata.getShards().findMoveOfShard(shardId) == null
+      case BEGIN_MOVE ->
+          metadata.getShards().findMoveOfShard(shardId) == null
               && listMisplacedShards(metadata).stream()
                   .anyMatch(shard -> shard.shardId() == shardId);
       default -> isRetryDelayed(shardId);
@@ -250,7 +250,8 @@ case BEGIN_MOVE -> metadata.getShards().findMoveOfShard(shardId) == null
     if (movingGroupIds.isEmpty() && waits.isEmpty()) {
       return waits;
     }
-    int firstGroupId = movingGroupIds.isEmpty() ? waits.getFirst().groupId() : Collections.min(movingGroupIds);
+    int firstGroupId =
+        movingGroupIds.isEmpty() ? waits.getFirst().groupId() : Collections.min(movingGroupIds);
     ShardTable shards = catalog.getMetadata().getShards();
     String missingUpgrade = describeMissingUpgrade();
     if (!shards.isEnabled() && missingUpgrade != null) {

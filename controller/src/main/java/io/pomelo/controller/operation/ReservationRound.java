@@ -43,12 +43,13 @@ final class ReservationRound {
       topic.queueRanges().stream()
           .filter(range -> range.openedVersion() > baseVersion)
           .forEach(range -> addQueues(range.groupId(), topic.topicId(), range.queueCount()));
-if (!topic.sealedRanges().isEmpty()) {
-int endIndex = metadata.getTopic(topic.name()).getEndIndex();
-topic.sealedRanges().stream().filter(range -> range.firstIndex() >= endIndex)
-.forEach(range -> addQueues(range.groupId(), topic.topicId(), range.queueCount()));
-}
-}
+      if (!topic.sealedRanges().isEmpty()) {
+        int endIndex = metadata.getTopic(topic.name()).getEndIndex();
+        topic.sealedRanges().stream()
+            .filter(range -> range.firstIndex() >= endIndex)
+            .forEach(range -> addQueues(range.groupId(), topic.topicId(), range.queueCount()));
+      }
+    }
     ShardMove move = next.getShards().findMove(baseVersion + 1);
     if (move != null) {
       sourceGroupId = move.sourceGroupId();

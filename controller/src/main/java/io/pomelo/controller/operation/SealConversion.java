@@ -1,16 +1,16 @@
 package io.pomelo.controller.operation;
 
-import io.pomelo.protocol.growth.GrowthWait;
-import io.pomelo.protocol.metadata.ShardTable;
-import io.pomelo.protocol.metadata.SealedLayout;
-import io.pomelo.protocol.metadata.QueueRange;
-import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.controller.metadata.MetadataCatalog;
 import io.pomelo.controller.metadata.ShardStep;
 import io.pomelo.controller.metadata.ShardStep.Action;
 import io.pomelo.controller.metadata.ShardStep.Gather;
+import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.growth.GrowthWait.Cause;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.SealedLayout;
+import io.pomelo.protocol.metadata.ShardTable;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives, from the metadata and the reports, the steps that bring each sealed queue of release 0.3
- * to the group that has its hashes. That group then merges it by itself, and reports it as finished.
- * See journal/seal-migration.md.
+ * to the group that has its hashes. That group then merges it by itself, and reports it as
+ * finished. See journal/seal-migration.md.
  */
 final class SealConversion {
   /** A {@link ShardStep} without its versions. */
@@ -38,11 +38,13 @@ final class SealConversion {
 
     Work(ClusterMetadata metadata) {
       metadataVersion = metadata.getVersion();
-      topics = metadata.listTopics().stream().filter(topic -> !topic.sealedRanges().isEmpty()).toList();
+      topics =
+          metadata.listTopics().stream().filter(topic -> !topic.sealedRanges().isEmpty()).toList();
       needsSplit = topics.stream().anyMatch(SealedLayout::spansGroups);
       for (TopicMetadata topic : topics) {
         for (QueueRange range : SealedLayout.listMisplacedRanges(topic)) {
-          gathers.add(new Gather(range.groupId(), SealedLayout.getSuccessor(topic, range).shardId()));
+          gathers.add(
+              new Gather(range.groupId(), SealedLayout.getSuccessor(topic, range).shardId()));
         }
       }
     }
@@ -73,7 +75,9 @@ final class SealConversion {
       return shards.moves().isEmpty() ? new Step(Action.SPLIT_SEALED, 0) : null;
     }
     return remaining.gathers.stream()
-        .filter(gather -> IntStream.of(gather.sourceGroupId(), shards.getShard(gather.shardId()).groupId())
+        .filter(
+            gather ->
+                IntStream.of(gather.sourceGroupId(), shards.getShard(gather.shardId()).groupId())
                     .noneMatch(groupId -> isInMove(shards, groupId)))
         .map(gather -> new Step(Action.BEGIN_GATHER, gather.toStepId()))
         .findFirst()
@@ -92,9 +96,13 @@ final class SealConversion {
       topic.sealedRanges().stream()
           .map(QueueRange::groupId)
           .distinct()
-          .forEach(groupId -> topicsByGroupId.computeIfAbsent(groupId, _ -> new ArrayList<>()).add(topic));
+          .forEach(
+              groupId ->
+                  topicsByGroupId.computeIfAbsent(groupId, _ -> new ArrayList<>()).add(topic));
     }
-    return topicsByGroupId.entrySet().stream().map(entry -> describeQueues(entry.getKey(), entry.getValue())).toList();
+    return topicsByGroupId.entrySet().stream()
+        .map(entry -> describeQueues(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   private GrowthWait describeQueues(int groupId, List<TopicMetadata> topics) {
@@ -116,25 +124,32 @@ final class SealConversion {
         groupId,
         Cause.SEALED_QUEUES,
         topics.size() == 1 ? topics.getFirst().name() : "",
-        "%d sealed queues of an earlier release %s; no shard moves until then".formatted(queueCount, state));
+        "%d sealed queues of an earlier release %s; no shard moves until then"
+            .formatted(queueCount, state));
   }
 
   /**
-   * Every group of a sealed topic must have its subscriptions, and no consumer of release 0.3 that would take a moved predecessor for a finished one.
+   * Every group of a sealed topic must have its subscriptions, and no consumer of release 0.3 that
+   * would take a moved predecessor for a finished one.
    */
   private boolean areGroupsPrepared() {
     long shardsVersion = catalog.getMetadata().getShards().version();
-    List<QueueRange> ranges = getWork().topics.stream().flatMap(topic -> topic.listAllRanges().stream()).toList();
+    List<QueueRange> ranges =
+        getWork().topics.stream().flatMap(topic -> topic.listAllRanges().stream()).toList();
     return ranges.stream()
             .map(QueueRange::groupId)
             .distinct()
-            .allMatch(groupId -> reports.isAvailable(groupId, shardsVersion)
-                        && reports.listWaits(groupId).stream().noneMatch(wait -> wait.cause() == Cause.SEALED_QUEUES))
+            .allMatch(
+                groupId ->
+                    reports.isAvailable(groupId, shardsVersion)
+                        && reports.listWaits(groupId).stream()
+                            .noneMatch(wait -> wait.cause() == Cause.SEALED_QUEUES))
         && ranges.stream().allMatch(reports::hasInherited);
   }
 
   private static boolean isInMove(ShardTable shards, int groupId) {
-    return shards.moves().stream().anyMatch(move -> move.sourceGroupId() == groupId || move.targetGroupId() == groupId);
+    return shards.moves().stream()
+        .anyMatch(move -> move.sourceGroupId() == groupId || move.targetGroupId() == groupId);
   }
 
   private Work getWork() {

@@ -217,19 +217,20 @@ public final class ShardPlacer {
   }
 
   /** See {@link LayoutEditor#splitSealedQueues}. No sealed queue may be moving. */
-public ClusterMetadata splitSealedQueues(ClusterMetadata metadata) {
-LayoutEditor editor = new LayoutEditor(metadata);
-Allocation allocation = allocator.beginAllocation(metadata);
-metadata.listTopics().forEach(topic -> editor.splitSealedQueues(topic.name(), allocation));
-return commitChange(editor, allocation);
-}
+  public ClusterMetadata splitSealedQueues(ClusterMetadata metadata) {
+    LayoutEditor editor = new LayoutEditor(metadata);
+    Allocation allocation = allocator.beginAllocation(metadata);
+    metadata.listTopics().forEach(topic -> editor.splitSealedQueues(topic.name(), allocation));
+    return commitChange(editor, allocation);
+  }
 
-public ClusterMetadata beginGather(ClusterMetadata metadata, int shardId, int sourceGroupId) {
-Allocation allocation = allocator.beginAllocation(metadata);
-return commitChange(new LayoutEditor(metadata).beginGather(shardId, sourceGroupId, allocation), allocation);
-}
+  public ClusterMetadata beginGather(ClusterMetadata metadata, int shardId, int sourceGroupId) {
+    Allocation allocation = allocator.beginAllocation(metadata);
+    return commitChange(
+        new LayoutEditor(metadata).beginGather(shardId, sourceGroupId, allocation), allocation);
+  }
 
-/** Makes all topics with a queue for each active group co-located. */
+  /** Makes all topics with a queue for each active group co-located. */
   public void colocateTopics(ClusterMetadata metadata) {
     long groupCount = metadata.getGroups().stream().filter(GroupMetadata::isActive).count();
     metadata

@@ -82,7 +82,7 @@ public final class LayoutEditor {
     changedTopics.put(name, topic);
     for (ShardMove move : shards.moves()) {
       if (move.isPending() && !move.isGather()) {
-shards = shards.withMove(addMappings(move, List.of(topic), ids));
+        shards = shards.withMove(addMappings(move, List.of(topic), ids));
       }
     }
     return this;
@@ -108,25 +108,32 @@ shards = shards.withMove(addMappings(move, List.of(topic), ids));
   public LayoutEditor splitQueues(
       String name, NavigableSet<Long> routingHashes, QueueIdSource ids) {
     TopicMetadata topic = getTopic(name);
-return replaceRanges(name, splitRanges(topic, topic.queueRanges(), routingHashes, ids));
-}
+    return replaceRanges(name, splitRanges(topic, topic.queueRanges(), routingHashes, ids));
+  }
 
-/** Splits the sealed queues of the topic {@code name}, so that none has hashes of two groups. */
-public LayoutEditor splitSealedQueues(String name, QueueIdSource ids) {
-TopicMetadata topic = getTopic(name);
-List<QueueRange> ranges = splitRanges(topic, topic.sealedRanges(), SealedLayout.listGroupStarts(topic), ids);
-if (!ranges.equals(topic.sealedRanges())) {
-ranges.addAll(topic.queueRanges());
-changedTopics.put(name, topic.withAllRanges(version, version, ranges));
-}
-return this;
-}
+  /** Splits the sealed queues of the topic {@code name}, so that none has hashes of two groups. */
+  public LayoutEditor splitSealedQueues(String name, QueueIdSource ids) {
+    TopicMetadata topic = getTopic(name);
+    NavigableSet<Long> starts = SealedLayout.listGroupStarts(topic);
+    List<QueueRange> ranges = splitRanges(topic, topic.sealedRanges(), starts, ids);
+    // Children of equal width share a range, which a second pass cuts without opening a queue.
+    ranges = splitRanges(topic, ranges, starts, ids);
+    if (!ranges.equals(topic.sealedRanges())) {
+      ranges.addAll(topic.queueRanges());
+      changedTopics.put(name, topic.withAllRanges(version, version, ranges));
+    }
+    return this;
+  }
 
-private List<QueueRange> splitRanges(TopicMetadata topic, List<QueueRange> parentRanges, NavigableSet<Long> routingHashes, QueueIdSource ids) {
-Numbering numbering = new Numbering(topic);
-List<QueueRange> ranges = new ArrayList<>();
-for (QueueRange range : parentRanges) {
-int nextPart = 0;
+  private List<QueueRange> splitRanges(
+      TopicMetadata topic,
+      List<QueueRange> parentRanges,
+      NavigableSet<Long> routingHashes,
+      QueueIdSource ids) {
+    Numbering numbering = new Numbering(topic);
+    List<QueueRange> ranges = new ArrayList<>();
+    for (QueueRange range : parentRanges) {
+      int nextPart = 0;
       HashRange hashes = range.hashRange();
       Long hash = routingHashes.higher(hashes.start());
       while (hash != null && hash < hashes.end()) {
@@ -155,8 +162,8 @@ int nextPart = 0;
         hash = routingHashes.ceiling(parent.end());
       }
       ranges.addAll(range.slice(nextPart, range.queueCount()));
-}
-return ranges;
+    }
+    return ranges;
   }
 
   /**
@@ -266,15 +273,21 @@ return ranges;
     }
 
     /**
- * Opens queues in the shard of {@code origin}, and with its home group. If {@code origin} is sealed, they are of its generation.
- */
+     * Opens queues in the shard of {@code origin}, and with its home group. If {@code origin} is
+     * sealed, they are of its generation.
+     */
     QueueRange openRange(
         int groupId, QueueRange origin, int queueCount, HashRange hashes, QueueIdSource ids) {
       QueueRange range =
           new QueueRange(groupId, ids.allocateIds(groupId, queueCount), queueCount, hashes)
               .withPlacement(origin.shardId(), origin.homeGroupId());
       nextIndex += queueCount;
-      return range.openAt(origin.isSealed() ? origin.openedVersion() : version, nextIndex - queueCount, takeOrdinals(range)).sealAt(origin.sealedVersion());
+      return range
+          .openAt(
+              origin.isSealed() ? origin.openedVersion() : version,
+              nextIndex - queueCount,
+              takeOrdinals(range))
+          .sealAt(origin.sealedVersion());
     }
   }
 
@@ -299,27 +312,44 @@ return ranges;
             shards.getShard(shardId).groupId(),
             targetGroupId,
             ShardMove.State.COPYING,
-List.of(), /* isGather= */ false);
-shards = shards.withMove(addMappings(move, listTopics(), ids));
-return this;
-}
+            List.of(),
+            /* isGather= */ false);
+    shards = shards.withMove(addMappings(move, listTopics(), ids));
+    return this;
+  }
 
-/**
- * Begins to move the sealed queues that group {@code sourceGroupId} has of a shard's hashes to that shard's owner. None of them may have hashes of two groups.
- */
-public LayoutEditor beginGather(int shardId, int sourceGroupId, QueueIdSource ids) {
-int targetGroupId = shards.getShard(shardId).groupId();
-List<QueueMapping> mappings = new ArrayList<>();
-for (TopicMetadata topic : listTopics()) {
-for (QueueRange range : SealedLayout.listMisplacedRanges(topic)) {
-if (range.groupId() == sourceGroupId && SealedLayout.getSuccessor(topic, range).shardId() == shardId) {
-mappings.add(new QueueMapping(topic.topicId(), topic.name(), range, ids.allocateIds(targetGroupId, range.queueCount())));
-}
-}
-}
-shards = shards.withMove(new ShardMove(version, shardId, sourceGroupId, targetGroupId, ShardMove.State.COPYING, mappings, /* isGather= */ true));
-return this;
-}
+  /**
+   * Begins to move the sealed queues that group {@code sourceGroupId} has of a shard's hashes to
+   * that shard's owner. None of them may have hashes of two groups.
+   */
+  public LayoutEditor beginGather(int shardId, int sourceGroupId, QueueIdSource ids) {
+    int targetGroupId = shards.getShard(shardId).groupId();
+    List<QueueMapping> mappings = new ArrayList<>();
+    for (TopicMetadata topic : listTopics()) {
+      for (QueueRange range : SealedLayout.listMisplacedRanges(topic)) {
+        if (range.groupId() == sourceGroupId
+            && SealedLayout.getSuccessor(topic, range).shardId() == shardId) {
+          mappings.add(
+              new QueueMapping(
+                  topic.topicId(),
+                  topic.name(),
+                  range,
+                  ids.allocateIds(targetGroupId, range.queueCount())));
+        }
+      }
+    }
+    shards =
+        shards.withMove(
+            new ShardMove(
+                version,
+                shardId,
+                sourceGroupId,
+                targetGroupId,
+                ShardMove.State.COPYING,
+                mappings,
+                /* isGather= */ true));
+    return this;
+  }
 
   public LayoutEditor cancelMove(long moveId) {
     shards = shards.withMove(getMove(moveId).withState(ShardMove.State.CANCELLING));
@@ -330,7 +360,9 @@ return this;
   public LayoutEditor publishHandover(long moveId) {
     ShardMove move = getMove(moveId);
     moveTopics(move, this::getTopic)
-        .forEach((name, topic) -> changedTopics.put(name, topic.withRanges(version, version, topic.queueRanges())));
+        .forEach(
+            (name, topic) ->
+                changedTopics.put(name, topic.withRanges(version, version, topic.queueRanges())));
     shards = handOverShard(shards, move);
     return this;
   }
@@ -363,9 +395,9 @@ return this;
             moved.put(
                 name,
                 topic.withAllRanges(
-topic.version(),
-Math.max(topic.layoutVersion(), move.moveId()),
-topic.listAllRanges().stream()
+                    topic.version(),
+                    Math.max(topic.layoutVersion(), move.moveId()),
+                    topic.listAllRanges().stream()
                         .map(range -> targetRanges.getOrDefault(range, range))
                         .toList()));
           }
@@ -374,15 +406,16 @@ topic.listAllRanges().stream()
   }
 
   /** A gathered queue can have hashes of several shards, which ids of its source must all reach. */
-static ShardTable handOverShard(ShardTable previous, ShardMove move) {
-ShardTable table = previous;
-for (Shard shard : previous.shards()) {
-if (move.isGather() && shard.groupId() == move.targetGroupId()) {
-table = table.withShard(shard.withFormerGroups(List.of(move.sourceGroupId())));
-}
-}
-return table
-        .withShard(table.getShard(move.shardId()).withHandover(move.sourceGroupId(), move.targetGroupId()))
+  static ShardTable handOverShard(ShardTable previous, ShardMove move) {
+    ShardTable table = previous;
+    for (Shard shard : previous.shards()) {
+      if (move.isGather() && shard.groupId() == move.targetGroupId()) {
+        table = table.withShard(shard.withFormerGroups(List.of(move.sourceGroupId())));
+      }
+    }
+    return table
+        .withShard(
+            table.getShard(move.shardId()).withHandover(move.sourceGroupId(), move.targetGroupId()))
         .withMove(move.withState(ShardMove.State.HANDED_OVER));
   }
 

@@ -9,19 +9,22 @@ public final class SealedLayout {
   private SealedLayout() {}
 
   /** Returns whether each sealed queue is in the group that has all its hashes. */
-public static boolean isGathered(TopicMetadata topic) {
-return !spansGroups(topic) && listMisplacedRanges(topic).isEmpty();
-}
+  public static boolean isGathered(TopicMetadata topic) {
+    return !spansGroups(topic) && listMisplacedRanges(topic).isEmpty();
+  }
 
-/** Returns whether a sealed range has hashes of two groups, and so must be split. */ 
-public static boolean spansGroups(TopicMetadata topic) {
+  /** Returns whether a sealed range has hashes of two groups, and so must be split. */
+  public static boolean spansGroups(TopicMetadata topic) {
     NavigableSet<Long> starts = listGroupStarts(topic);
     return topic.sealedRanges().stream()
         .map(QueueRange::hashRange)
         .anyMatch(hashes -> !starts.subSet(hashes.start(), false, hashes.end(), false).isEmpty());
   }
 
-  /** Returns the sealed ranges that are not in the group of their {@linkplain #getSuccessor successor}. */
+  /**
+   * Returns the sealed ranges that are not in the group of their {@linkplain #getSuccessor
+   * successor}.
+   */
   public static List<QueueRange> listMisplacedRanges(TopicMetadata topic) {
     return topic.sealedRanges().stream()
         .filter(range -> getSuccessor(topic, range).groupId() != range.groupId())

@@ -67,14 +67,14 @@ public record Shard(
 
   /** Returns the shard in its next epoch, owned by {@code newGroupId}. */
   public Shard withOwner(int newGroupId) {
-return withHandover(groupId, newGroupId);
-}
+    return withHandover(groupId, newGroupId);
+  }
 
-/** Returns the shard in its next epoch, after the source has given the target queues of it. */
-Shard withHandover(int sourceGroupId, int targetGroupId) {
-return new Shard(
-shardId, topicId, hashRange, targetGroupId, epoch + 1, plannedGroupId, formerGroupIds)
-.withFormerGroups(List.of(sourceGroupId));
+  /** Returns the shard in its next epoch, after the source has given the target queues of it. */
+  Shard withHandover(int sourceGroupId, int targetGroupId) {
+    return new Shard(
+            shardId, topicId, hashRange, targetGroupId, epoch + 1, plannedGroupId, formerGroupIds)
+        .withFormerGroups(List.of(sourceGroupId));
   }
 
   public Shard withPlannedGroup(int newGroupId) {

@@ -24,7 +24,9 @@ public record ShardMove(
     int sourceGroupId,
     int targetGroupId,
     State state,
-    List<QueueMapping> mappings, boolean isGather) implements Encodable {
+    List<QueueMapping> mappings,
+    boolean isGather)
+    implements Encodable {
   public static final int NO_QUEUE = -1;
 
   /** The position in this list is the wire value. */
@@ -53,7 +55,8 @@ public record ShardMove(
         Wire.readVarInt(source),
         Wire.readVarInt(source),
         Wire.readEnum(source, STATES),
-        Wire.readList(source, QueueMapping::decode), source.readBoolean());
+        Wire.readList(source, QueueMapping::decode),
+        source.readBoolean());
   }
 
   @Override
@@ -63,7 +66,7 @@ public record ShardMove(
     Wire.writeVarInt(target, sourceGroupId);
     Wire.writeVarInt(target, targetGroupId);
     Wire.writeList(target.writeByte(STATES.indexOf(state)), mappings);
-target.writeBoolean(isGather);
+    target.writeBoolean(isGather);
   }
 
   /** Returns whether this copy of the metadata still shows the source as the owner. */
@@ -91,13 +94,13 @@ target.writeBoolean(isGather);
   }
 
   /**
- * Returns the range of {@code mapping} in the target, with the same numbers and hashes. A sealed
- * range keeps its versions, which order it among the generations of its keys.
- */
+   * Returns the range of {@code mapping} in the target, with the same numbers and hashes. A sealed
+   * range keeps its versions, which order it among the generations of its keys.
+   */
   public QueueRange getTargetRange(QueueMapping mapping) {
     QueueRange range = mapping.sourceRange();
     long version = isGather ? range.openedVersion() : Math.max(moveId, range.openedVersion());
-return range.moveTo(targetGroupId, mapping.firstTargetQueueId(), version).withShardId(shardId);
+    return range.moveTo(targetGroupId, mapping.firstTargetQueueId(), version).withShardId(shardId);
   }
 
   /** Returns a new list of the distinct topics of the mappings. */
@@ -106,10 +109,12 @@ return range.moveTo(targetGroupId, mapping.firstTargetQueueId(), version).withSh
   }
 
   public ShardMove withState(State newState) {
-    return new ShardMove(moveId, shardId, sourceGroupId, targetGroupId, newState, mappings, isGather);
+    return new ShardMove(
+        moveId, shardId, sourceGroupId, targetGroupId, newState, mappings, isGather);
   }
 
   public ShardMove withMappings(List<QueueMapping> newMappings) {
-    return new ShardMove(moveId, shardId, sourceGroupId, targetGroupId, state, newMappings, isGather);
+    return new ShardMove(
+        moveId, shardId, sourceGroupId, targetGroupId, state, newMappings, isGather);
   }
 }

@@ -196,11 +196,15 @@ public record TopicMetadata(
   }
 
   /** Returns whether a sealed queue of any group is {@code queue}, or was split from it. */
-public boolean hasSealedPartOf(QueueMetadata queue) {
-return sealedRanges.stream().anyMatch(range -> range.openedVersion() == queue.openedVersion() && range.hashRange().findOverlap(queue.hashRange()) != null);
-}
+  public boolean hasSealedPartOf(QueueMetadata queue) {
+    return sealedRanges.stream()
+        .anyMatch(
+            range ->
+                range.openedVersion() == queue.openedVersion()
+                    && range.hashRange().findOverlap(queue.hashRange()) != null);
+  }
 
-/** Returns the number above the index of every queue that the topic has had. */
+  /** Returns the number above the index of every queue that the topic has had. */
   public int getEndIndex() {
     return listAllRanges().stream()
         .mapToInt(range -> range.firstIndex() + range.queueCount())
@@ -214,24 +218,24 @@ return sealedRanges.stream().anyMatch(range -> range.openedVersion() == queue.op
   }
 
   /** Returns the topic with {@code ranges}, which are its open and sealed ones in any order. */
-TopicMetadata withAllRanges(long newVersion, long newLayoutVersion, List<QueueRange> ranges) {
-List<QueueRange> open = new ArrayList<>();
-List<QueueRange> sealed = new ArrayList<>();
-ranges.forEach(range -> (range.isSealed() ? sealed : open).add(range));
-open.sort(Comparator.comparingLong(range -> range.hashRange().start()));
-sealed.sort(Comparator.comparingInt(QueueRange::firstIndex));
-return new TopicMetadata(topicId, name, config, newVersion, newLayoutVersion, open, sealed);
-}
+  TopicMetadata withAllRanges(long newVersion, long newLayoutVersion, List<QueueRange> ranges) {
+    List<QueueRange> open = new ArrayList<>();
+    List<QueueRange> sealed = new ArrayList<>();
+    ranges.forEach(range -> (range.isSealed() ? sealed : open).add(range));
+    open.sort(Comparator.comparingLong(range -> range.hashRange().start()));
+    sealed.sort(Comparator.comparingInt(QueueRange::firstIndex));
+    return new TopicMetadata(topicId, name, config, newVersion, newLayoutVersion, open, sealed);
+  }
 
-/** Returns whether {@link #decode} alone does not restore the ranges' shards and home groups. */
-  boolean needsShardIds() { return listAllRanges().stream()
+  /** Returns whether {@link #decode} alone does not restore the ranges' shards and home groups. */
+  boolean needsShardIds() {
+    return listAllRanges().stream()
         .anyMatch(
             range -> range.shardId() != range.groupId() || range.homeGroupId() != range.groupId());
   }
 
   /**
-   * Writes the shard and home group of each range, or an empty list unless {@link
-   * #needsShardIds}.
+   * Writes the shard and home group of each range, or an empty list unless {@link #needsShardIds}.
    */
   void encodeShardIds(ByteBuf target) {
     Wire.writeList(
@@ -247,13 +251,13 @@ return new TopicMetadata(topicId, name, config, newVersion, newLayoutVersion, op
       return this;
     }
     List<QueueRange> decoded = listAllRanges();
-if (count != decoded.size()) {
+    if (count != decoded.size()) {
       throw Wire.newMalformedException(
           "topic '%s' has %d ranges, but %d shard ids".formatted(name, decoded.size(), count));
     }
     List<QueueRange> ranges = new ArrayList<>();
     decoded.forEach(range -> ranges.add(range.decodePlacement(source)));
-return withAllRanges(version, layoutVersion, ranges);
+    return withAllRanges(version, layoutVersion, ranges);
   }
 
   /** Returns the change that seals {@code predecessors} and opens {@code successors}. */
@@ -276,9 +280,14 @@ return withAllRanges(version, layoutVersion, ranges);
   TopicMetadata applyLayoutChange(LayoutChange change) {
     Set<Integer> changedIndexes =
         change.ranges().stream().map(QueueRange::firstIndex).collect(Collectors.toSet());
-    return withAllRanges(version, change.layoutVersion(), Stream.concat(
-listAllRanges().stream().filter(range -> !changedIndexes.contains(range.firstIndex())),
-change.ranges().stream()).toList());
+    return withAllRanges(
+        version,
+        change.layoutVersion(),
+        Stream.concat(
+                listAllRanges().stream()
+                    .filter(range -> !changedIndexes.contains(range.firstIndex())),
+                change.ranges().stream())
+            .toList());
   }
 
   /** The highest index belongs to an open range, so removing sealed ones frees none for reuse. */

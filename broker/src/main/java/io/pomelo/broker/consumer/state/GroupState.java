@@ -80,7 +80,10 @@ public final class GroupState {
             subscription ->
                 registry.getProvisionalIds().contains(subscription.getId())
                     || suspensions.isSuspended(subscription.getId()),
-            freeze, (subscription, queueId) -> directory.getDrainingQueueIds().contains(queueId) || getMigration().excludesOldMembers(subscription, queueId));
+            freeze,
+            (subscription, queueId) ->
+                directory.getDrainingQueueIds().contains(queueId)
+                    || getMigration().excludesOldMembers(subscription, queueId));
     keyLeases = new KeyLeaseEditor(brokerGroupId, this, directory, assigner);
   }
 
@@ -349,12 +352,12 @@ public final class GroupState {
   }
 
   /** Grants and revokes queues, after the rules of {@link #getMigration} have changed for some. */
-public void rebalanceQueues(Subscription subscription) {
-assigner.rebalanceQueues(subscription);
-publishChanges();
-}
+  public void rebalanceQueues(Subscription subscription) {
+    assigner.rebalanceQueues(subscription);
+    publishChanges();
+  }
 
-/** Begins or ends a suspension. Repeating either has no effect. */
+  /** Begins or ends a suspension. Repeating either has no effect. */
   public void setSuspended(Suspension suspension, boolean isSuspended) {
     boolean isChange =
         isSuspended ? getSuspensions().add(suspension) : getSuspensions().remove(suspension);

@@ -104,19 +104,23 @@ public final class KeyLeaseEditor {
   }
 
   /**
- * Returns the lease that would replace the assignment of an owned queue. That of a sealed queue allows no commits, since the other queues of its hashes have other offsets.
- */
+   * Returns the lease that would replace the assignment of an owned queue. That of a sealed queue
+   * allows no commits, since the other queues of its hashes have other offsets.
+   */
   KeyLease createLease(Subscription subscription, int slot) {
     Member owner = Objects.requireNonNull(subscription.getOwnership().findOwner(slot));
-int queueId = subscription.getQueues().getQueueId(slot);
-return new KeyLease(
+    int queueId = subscription.getQueues().getQueueId(slot);
+    return new KeyLease(
         owner.getMemberId(),
         new AssignmentId(
             brokerGroupId,
-            owner.getMembershipId(), queueId,
+            owner.getMembershipId(),
+            queueId,
             subscription.getOwnership().getEpoch(slot)),
         subscription.getQueues().getHashRange(slot),
-        state.getQueueTable().getSeals().isSealed(queueId) ? 0 : state.getIndexStore().getEndOffset(queueId),
+        state.getQueueTable().getSeals().isSealed(queueId)
+            ? 0
+            : state.getIndexStore().getEndOffset(queueId),
         LeasedKeys.ALL,
         /* isConfirmed= */ false,
         /* importPosition= */ 0);

@@ -16,9 +16,9 @@ public interface MigrationRules {
   boolean isWithheld(Subscription subscription, int queueId);
 
   /** During apply, returns whether a client of release 0.3 may not own the queue. */
-boolean excludesOldMembers(Subscription subscription, int queueId);
+  boolean excludesOldMembers(Subscription subscription, int queueId);
 
-/** On the leader, throws if {@code join} may not start a subscription at the latest yet. */
+  /** On the leader, throws if {@code join} may not start a subscription at the latest yet. */
   void checkLatestStart(JoinGroupRequest join);
 
   /** On the leader, returns the command for {@code request}. */

@@ -1,12 +1,12 @@
 package io.pomelo.broker.consumer.state;
 
-import java.util.function.BiPredicate;
 import io.pomelo.broker.core.ShardFreeze;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -32,7 +32,9 @@ public final class QueueAssigner {
    * leases gets a queue whose id {@code needsKeyLeases} accepts.
    */
   public QueueAssigner(
-      Predicate<Subscription> isWithheld, ShardFreeze freeze, BiPredicate<Subscription, Integer> needsKeyLeases) {
+      Predicate<Subscription> isWithheld,
+      ShardFreeze freeze,
+      BiPredicate<Subscription, Integer> needsKeyLeases) {
     this.freeze = freeze;
     this.needsKeyLeases = needsKeyLeases;
     this.isWithheld = isWithheld;

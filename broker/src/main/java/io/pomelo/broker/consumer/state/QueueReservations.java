@@ -77,12 +77,15 @@ public final class QueueReservations {
         && reservation.queueCount() > 0
         && (queueTable.getSeals().isInheriting(topic.topicId())
             || !hasOpenedQueuesAfter(topic, reservation.baseVersion()));
-}
+  }
 
-/** A split or gathered sealed queue keeps its opened version, but changes the layout's. */
-private boolean hasOpenedQueuesAfter(TopicMetadata topic, long baseVersion) {
-return topic.hasQueueOpenedAfter(baseVersion) || (baseVersion < topic.layoutVersion() && queueTable.getMetadata().getShards().isEnabled() && !topic.sealedRanges().isEmpty());
-}
+  /** A split or gathered sealed queue keeps its opened version, but changes the layout's. */
+  private boolean hasOpenedQueuesAfter(TopicMetadata topic, long baseVersion) {
+    return topic.hasQueueOpenedAfter(baseVersion)
+        || (baseVersion < topic.layoutVersion()
+            && queueTable.getMetadata().getShards().isEnabled()
+            && !topic.sealedRanges().isEmpty());
+  }
 
   private long computeBytes(@Nullable QueueReservation reservation) {
     if (reservation == null || !isPending(reservation)) {

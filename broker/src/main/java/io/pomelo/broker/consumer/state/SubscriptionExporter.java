@@ -80,7 +80,8 @@ public final class SubscriptionExporter {
         queues.stream().map(MovingShard.Queue::sourceQueueId).collect(Collectors.toSet());
     List<KeyLease> leases = listLeases(subscription, queues);
     return state.getRegistry().getProvisionalIds().contains(subscription.getId())
-|| state.getSuspensions().stream().anyMatch(suspension -> suspension.subscription().equals(subscription.getId()))
+        || state.getSuspensions().stream()
+            .anyMatch(suspension -> suspension.subscription().equals(subscription.getId()))
         || leases.stream().anyMatch(lease -> !lease.isConfirmed())
         || subscription.getSelfAssignment().getFencesByQueueId().entrySet().stream()
             .filter(

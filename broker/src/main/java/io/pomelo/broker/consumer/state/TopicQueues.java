@@ -116,25 +116,29 @@ public final class TopicQueues {
             .filter(slot -> queueIds[slot] != queue.queueId())
             .findFirst()
             .ifPresent(slot -> parentSlots.put(queue.queueId(), slot));
-}
-} else if (sealedSlots.slots.length > 0) {
-addSealedParentSlots(topic, parentSlots);
-}
-return parentSlots;
-}
+      }
+    } else if (sealedSlots.slots.length > 0) {
+      addSealedParentSlots(topic, parentSlots);
+    }
+    return parentSlots;
+  }
 
-private void addSealedParentSlots(TopicMetadata topic, Map<Integer, Integer> parentSlots) {
-// The ranges are sorted by index, as the slots are.
-List<QueueMetadata> present = ranges.stream().flatMap(range -> range.listQueues().stream()).toList();
-QueueIdSet presentIds = new QueueIdSet(ranges.stream());
-for (QueueMetadata queue : topic.listQueues(groupId)) {
-if (queue.isSealed() && !presentIds.containsQueue(queue.queueId())) {
-Arrays.stream(sealedSlots.slots)
-.filter(slot -> present.get(slot).openedVersion() == queue.openedVersion() && hashRanges[slot].contains(queue.hashRange().start()))
-.forEach(slot -> parentSlots.put(queue.queueId(), slot));
-}
-}
-}
+  private void addSealedParentSlots(TopicMetadata topic, Map<Integer, Integer> parentSlots) {
+    // The ranges are sorted by index, as the slots are.
+    List<QueueMetadata> present =
+        ranges.stream().flatMap(range -> range.listQueues().stream()).toList();
+    QueueIdSet presentIds = new QueueIdSet(ranges.stream());
+    for (QueueMetadata queue : topic.listQueues(groupId)) {
+      if (queue.isSealed() && !presentIds.containsQueue(queue.queueId())) {
+        Arrays.stream(sealedSlots.slots)
+            .filter(
+                slot ->
+                    present.get(slot).openedVersion() == queue.openedVersion()
+                        && hashRanges[slot].contains(queue.hashRange().start()))
+            .forEach(slot -> parentSlots.put(queue.queueId(), slot));
+      }
+    }
+  }
 
   List<SlotSet> listSlotSets() {
     return List.of(openSlots, sealedSlots);

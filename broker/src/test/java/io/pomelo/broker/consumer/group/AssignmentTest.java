@@ -33,7 +33,6 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -238,7 +237,8 @@ class AssignmentTest {
         subscription.addMember(
             new Member(i + 1, Math.floorMod(i - groupId, memberCount), group, 0));
       }
-      new QueueAssigner(_ -> false, new ShardFreeze(), (_, _) -> false).rebalanceQueues(subscription);
+      new QueueAssigner(_ -> false, new ShardFreeze(), (_, _) -> false)
+          .rebalanceQueues(subscription);
       for (Member member : subscription.getMembers()) {
         queueCounts[(int) member.getMemberId()] +=
             member.getAssignmentSince(0, 0).assignedQueues().size();
