@@ -437,3 +437,4 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | `RestoreScenarioTest#restoredGroupOfFormatVersion2…` | A split needs format version 4, so the cluster is upgraded after the backup. The send may no longer be refused |
 | `FieldParityTest`, `fields.txt` | Eleven lines that hold only for Pomelo: `POMELO_ORIGIN` and two properties of a dead letter, which [a consumer's own copy needs](stock-redelivery.md). A transaction's `queueOffset` must now always name its group, not only after forwarding |
 | `RetryIdTest#stockRetryKeepsItsIdForANativeConsumer` | A consumer's own copy must now have the native id too |
+| `PartialRestoreTest#moveControllerToAddedGroup` | A drain no longer waits for retention. A transaction that spans two shards keeps the draining group in the cluster instead |

@@ -131,19 +131,19 @@ public final class ClusterBackup {
     timeMs = System.currentTimeMillis();
     long controllerPosition = cut.readCommitPosition(ClusterView.CONTROLLER);
     endPositionsByGroupId.put(ClusterView.CONTROLLER, controllerPosition);
-    endPositionsByGroupId.putAll(cut.readPositions());
     NodeMetadata leader =
         cluster.fetchCurrentGroup(ClusterView.CONTROLLER).getLeader(ClusterView.CONTROLLER);
     plan = Objects.requireNonNull(cluster.createClient(leader).fetchStatus(true).plan());
-    if (cut.readCommitPosition(ClusterView.CONTROLLER) != controllerPosition) {
-      throw new IOException("topics, groups or credentials change without a pause");
-    }
     if (!new ClusterView(cluster.connector(), plan, Map.of())
         .listRaftGroupIds()
         .equals(cluster.listRaftGroupIds())) {
       throw new PomeloException(
           ErrorCode.METADATA_STALE,
           "a group was added or removed during the backup; repeat the command");
+    }
+    endPositionsByGroupId.putAll(cut.readPositions());
+    if (cut.readCommitPosition(ClusterView.CONTROLLER) != controllerPosition) {
+      throw new IOException("topics, groups or credentials change without a pause");
     }
   }
 }

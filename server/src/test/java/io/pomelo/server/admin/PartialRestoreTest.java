@@ -7,6 +7,7 @@ import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ProducerOptions;
+import io.pomelo.client.TransactionState;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
@@ -306,7 +307,11 @@ class PartialRestoreTest {
       bug = "restore-added-group-acknowledges-lost-sends",
       message = "acknowledged by the omitted group")
   void groupThatTheBackupLacksAcknowledgesNothingWithoutARestoredNode() throws IOException {
-    moveControllerAfterBackup();
+    cluster.startCluster(1);
+    cluster.createTopic("orders");
+    takeBackup();
+    cluster.addGroup();
+    moveControllerToAddedGroup();
     InProcessCluster.awaitAssertion(
         () ->
             assertThat(cluster.getNode(3).fetchMetadata().getTopic("orders").queueRanges())
@@ -333,9 +338,24 @@ class PartialRestoreTest {
   }
 
   @Test
+  void backupNamesTheRemovalOfAGroupAsItsCause() throws IOException {
+    cluster.startCluster(2);
+    ClusterBackup backup =
+        new ClusterBackup(cluster.awaitHealth(), directory.resolve("backups"), 64 << 20);
+    try (PomeloClient client = cluster.openClient()) {
+      client.newAdminClient().getGrowth().setGroupStatus(1, GroupStatus.DRAINING);
+    }
+    InProcessCluster.awaitAssertion(
+        () -> assertThat(cluster.getNode(0).fetchMetadata().getGroups()).hasSize(1));
+
+    assertThatThrownBy(() -> backup.takeBackup(1))
+        .hasMessageContaining("removed during the backup");
+  }
+
+  @Test
   void backupFollowsAControllerThatMovesAfterItsStart() throws IOException {
     cluster.startCluster(1);
-    cluster.createTopic("orders");
+    createImmovableTopic();
     cluster.addGroup();
     ClusterBackup backup =
         new ClusterBackup(cluster.awaitHealth(), directory.resolve("backups"), 64 << 20);
@@ -351,21 +371,31 @@ class PartialRestoreTest {
 
   private void moveControllerAfterBackup() throws IOException {
     cluster.startCluster(1);
-    cluster.createTopic("orders");
-    try (PomeloClient client = cluster.openClient()) {
-      // Without an unexpired message in its backup, the draining group is removed once restored.
-      client.newProducer().send(Message.builder("orders").key("a").body("backed up").build());
-    }
+    createImmovableTopic();
     takeBackup();
     cluster.addGroup();
     moveControllerToAddedGroup();
   }
 
+  /** A transaction that spans two shards keeps both in group 0, and that group in the cluster. */
+  private void createImmovableTopic() {
+    cluster.createTopic("orders");
+    try (PomeloClient client = cluster.openClient()) {
+      client
+          .newTransactionProducer("checkout", _ -> TransactionState.UNKNOWN)
+          .prepare(
+              IntStream.range(0, 32)
+                  .mapToObj(index -> Message.builder("orders").key("open-" + index).build())
+                  .toList());
+    }
+  }
+
   private void moveControllerToAddedGroup() {
     try (PomeloClient client = cluster.openClient()) {
-      // The unexpired message keeps the group in the cluster.
-      client.newProducer().send(Message.builder("orders").key("a").body("kept").build());
-      client.newAdminClient().getGrowth().setGroupStatus(0, GroupStatus.DRAINING_BY_RETENTION);
+      client.newAdminClient().getGrowth().startRebalance();
+      InProcessCluster.awaitAssertion(
+          () -> assertThat(cluster.getNode(0).fetchMetadata().getShards().shards()).hasSize(2));
+      client.newAdminClient().getGrowth().setGroupStatus(0, GroupStatus.DRAINING);
     }
     InProcessCluster.awaitAssertion(
         () ->
