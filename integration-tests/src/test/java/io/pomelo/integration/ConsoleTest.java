@@ -200,9 +200,9 @@ class ConsoleTest {
   }
 
   @Test
-  void searchesIgnoreSurroundingSpaces() throws IOException {
+  void searchesIgnoreSurroundingSpacesAndTheCaseOfTopics() throws IOException {
     browser.openPage("topics");
-    browser.submitField("name", " orders ");
+    browser.submitField("name", " Orders ");
     assertThat(browser.readTexts("tbody td:first-child")).containsExactly("orders");
 
     browser.openPage("timeline?topic=+orders+");

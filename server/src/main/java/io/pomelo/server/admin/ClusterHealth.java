@@ -4,8 +4,10 @@ import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.node.NodeHealth;
+import io.pomelo.protocol.node.ReplicaSummary;
 import io.pomelo.server.config.NodeConfig;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -29,7 +31,10 @@ public record ClusterHealth(
   public record Cause(
       HealthCause cause, @Nullable Integer groupId, @Nullable Integer nodeId, String message) {}
 
-  /** Evaluates {@code view} without I/O. Missing leaders come first, then the nodes in order. */
+  /**
+   * Evaluates {@code view} without I/O. Missing leaders come first, then missing nodes, which cause
+   * many other issues, and then the nodes in order.
+   */
   public static ClusterHealth evaluateView(ClusterView view) {
     List<NodeMetadata> nodes = view.plan().topology().nodes();
     List<Integer> groupIds = nodes.stream().map(NodeMetadata::groupId).distinct().toList();
@@ -37,14 +42,7 @@ public record ClusterHealth(
     for (int groupId : groupIds) {
       if (view.findLeader(groupId).isEmpty()) {
         causes.add(
-            new Cause(
-                HealthCause.NO_LEADER,
-                groupId,
-                null,
-                "Group "
-                    + groupId
-                    + " has no leader, and refuses sends"
-                    + getAdvice(view, groupId)));
+            new Cause(HealthCause.NO_LEADER, groupId, null, describeNoLeader(view, groupId)));
       }
     }
     if (view.findLeader(ClusterView.CONTROLLER).isEmpty()) {
@@ -58,11 +56,14 @@ public record ClusterHealth(
                   + " has no leader, so topics and groups cannot change"
                   + getAdvice(view, ClusterView.CONTROLLER)));
     }
+    List<Cause> nodeCauses = new ArrayList<>();
     for (NodeMetadata node : nodes) {
       for (HealthIssue issue : listIssues(node, view.reports().get(node.nodeId()))) {
-        causes.add(new Cause(issue.cause(), node.groupId(), node.nodeId(), issue.message()));
+        nodeCauses.add(new Cause(issue.cause(), node.groupId(), node.nodeId(), issue.message()));
       }
     }
+    nodeCauses.sort(Comparator.comparing(cause -> cause.cause() != HealthCause.NODE_DOWN));
+    causes.addAll(nodeCauses);
     addZoneCauses(view, causes);
     return new ClusterHealth(
         causes.stream().allMatch(cause -> cause.cause().isWarning()),
@@ -70,6 +71,21 @@ public record ClusterHealth(
         groupIds.size(),
         causes,
         VolumeWarnings.listWarnings(view));
+  }
+
+  private static String describeNoLeader(ClusterView view, int groupId) {
+    boolean isEmpty =
+        view.listMembers(groupId).stream()
+            .map(member -> view.reports().get(member.nodeId()))
+            .allMatch(report -> report != null && !hasTerm(report.status().broker()));
+    return isEmpty
+        ? "Group %d has no leader, and its nodes are empty. Unless it is being added, restore it from a backup"
+            .formatted(groupId)
+        : "Group " + groupId + " has no leader, and refuses sends" + getAdvice(view, groupId);
+  }
+
+  private static boolean hasTerm(@Nullable ReplicaSummary replica) {
+    return replica != null && replica.term() > 0;
   }
 
   /** With fewer than three zones, one of them has a majority in every placement. */

@@ -61,6 +61,9 @@ final class ConsoleApi {
             .credentials(credentials)
             .requestTimeout(REQUEST_TIMEOUT)
             .build()) {
+      if (name.equals("moves")) {
+        return HttpResponses.createJson(client.newAdminClient().getGrowth().describeGrowth());
+      }
       ConsoleQuery query = new ConsoleQuery(client.newAdminClient(), parameters);
       FullHttpResponse response = HttpResponses.createJson(query.fetchResult(name));
       response.headers().set(MISSING_GROUPS_HEADER, query.listMissingGroupIds().toString());

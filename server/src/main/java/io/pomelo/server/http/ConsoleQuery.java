@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -103,9 +104,10 @@ final class ConsoleQuery {
                 Collectors.groupingBy(
                     SubscriptionTotals::topic,
                     Collectors.summarizingLong(SubscriptionTotals::lag)));
+    String namePart = parameters.getText("name").toLowerCase(Locale.ROOT);
     List<TopicRow> rows = new ArrayList<>();
     for (TopicMetadata topic : awaitResult(groups.listTopicsAsync())) {
-      if (topic.name().contains(parameters.getText("name"))) {
+      if (topic.name().toLowerCase(Locale.ROOT).contains(namePart)) {
         LongSummaryStatistics lags =
             lagsByTopic.getOrDefault(topic.name(), new LongSummaryStatistics());
         rows.add(

@@ -3,6 +3,7 @@ import { waitForRefresh } from './api.js';
 import { createBadge, createElement, formatLocation, setChildren } from './components.js';
 import { startMonitor } from './monitor.js';
 import { consumerGroupPage, consumersPage } from './pages/consumers.js';
+import { movesPage } from './pages/moves.js';
 import { overviewPage } from './pages/overview.js';
 import { timelinePage } from './pages/timeline.js';
 import { timersPage } from './pages/timers.js';
@@ -18,6 +19,7 @@ const PAGES = new Map([
   ['consumers/group', consumerGroupPage],
   ['transactions', transactionsPage],
   ['timers', timersPage],
+  ['moves', movesPage],
   ['timeline', timelinePage],
 ]);
 

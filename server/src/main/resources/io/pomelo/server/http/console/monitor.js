@@ -20,6 +20,9 @@ export const getClusterTimeMs = () => Date.now() + clockOffsetMs;
 /** Returns a promise of the latest overview, which is rejected if that poll failed. */
 export const getOverview = () => latestPoll;
 
+/** Returns the client address of the node that serves the console. */
+export const getServerAddress = (overview) => overview.nodes.find((node) => node.node_id === overview.node_id).address;
+
 export function getHistory() {
   const toMs = points.at(-1).timeMs;
   return { points, fromMs: Math.min(points[0].timeMs, toMs - MIN_HISTORY_MS), toMs };

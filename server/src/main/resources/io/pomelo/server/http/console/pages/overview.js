@@ -1,6 +1,6 @@
 import { createLineChart } from '../charts.js';
 import {
-  createBadge, createCard, createCode, createColumns, createElement, createNotice, createStatistics, createTable,
+  createBadge, createCard, createCode, createColumns, createElement, createLink, createNotice, createStatistics, createTable,
 } from '../components.js';
 import { MISSING, formatCompact, formatCount, formatDuration, formatSize } from '../format.js';
 import { POLL_INTERVAL_MS, findSample, formatTotalCount, formatTotalRate, getHistory, getOverview } from '../monitor.js';
@@ -9,10 +9,13 @@ const ROLE_TONES = { leader: 'success', follower: 'neutral', candidate: 'warning
 
 const renderRole = (role) => (role ? createBadge(ROLE_TONES[role], role) : MISSING);
 
-function renderCauses({ healthy, causes }) {
-  return !healthy && createNotice('error',
-    causes.map(({ cause, message }) => createElement('p', {}, createElement('strong', {}, `${cause}: `), message)));
+function renderCause({ cause, group_id: groupId, message }) {
+  return createElement('p', {},
+    createElement('strong', {}, groupId === null ? `${cause}: ` : `${cause} in group ${groupId}: `), message,
+    cause === 'transaction_unresolved' && [' ', createLink('transactions', {}, 'Decide it')]);
 }
+
+const renderCauses = ({ healthy, causes }) => !healthy && createNotice('error', causes.map(renderCause));
 
 function renderDisk(node) {
   const [used, capacity] = ['disk_used_bytes', 'disk_capacity_bytes'].map((metric) => findSample(node, metric)?.value);

@@ -3,7 +3,7 @@ import {
   createBadge, createCode, createElement, createInput, createLink, createNote, createNotice, createSelect,
 } from '../components.js';
 import { formatCommand, formatCount, formatSize, formatTime } from '../format.js';
-import { getOverview } from '../monitor.js';
+import { getOverview, getServerAddress } from '../monitor.js';
 
 const STATE_TONES = { half: 'warning', waiting: 'warning', scheduled: 'info', cancelled: 'neutral', visible: 'success' };
 const PERIODS = [['', 'Any time'], ['10m', '10 minutes ago'], ['1h', '1 hour ago'], ['1d', '1 day ago']];
@@ -82,8 +82,7 @@ export const timelinePage = {
         ? 'No message found in the reachable groups.'
         : 'No message found. It was never stored, was rolled back, or has expired.');
     }
-    const overview = await getOverview();
-    const server = overview.nodes.find((node) => node.node_id === overview.node_id).address;
+    const server = getServerAddress(await getOverview());
     return [
       createElement('ol', { className: 'timeline' }, rows.map((message) => renderMessage(message, server))),
       truncated && createNote(`Only the first ${rows.length} messages are shown. Select a topic or a later start.`),

@@ -1,9 +1,21 @@
 import { fetchQuery } from '../api.js';
 import {
-  createCard, createCode, createErrorCount, createKeyLink, createSelect, createStatistics, createTable,
+  createCard, createCode, createElement, createErrorCount, createKeyLink, createSelect, createStatistics, createTable,
 } from '../components.js';
-import { formatAbsence, formatCount, formatDuration } from '../format.js';
-import { formatMaxDuration, formatTotalCount, getClusterTimeMs, getOverview } from '../monitor.js';
+import { formatAbsence, formatCommand, formatCount, formatDuration } from '../format.js';
+import { formatMaxDuration, formatTotalCount, getClusterTimeMs, getOverview, getServerAddress } from '../monitor.js';
+
+// A refresh replaces the elements, so their state is kept here.
+const expandedIds = new Set();
+
+function renderTransaction(transactionId, server) {
+  const commands = ['commit', 'rollback'].map((decision) => formatCommand(server, `transaction ${decision}`, transactionId));
+  return createElement('details', {
+    open: expandedIds.has(transactionId),
+    ontoggle: ({ target }) => (target.open ? expandedIds.add(transactionId) : expandedIds.delete(transactionId)),
+  }, createElement('summary', {}, createCode(transactionId)),
+  'Make the same decision as the producer\'s database:', createElement('pre', {}, commands.join('\n')));
+}
 
 export const transactionsPage = {
   title: 'Open transactions',
@@ -17,7 +29,7 @@ export const transactionsPage = {
         ['Age of the oldest', formatMaxDuration(overview, 'oldest_transaction_age_seconds')],
       ),
       createCard('Oldest first', createTable(transactions, formatAbsence('No open transactions found', missingGroupIds), [
-        ['Transaction', (open) => createCode(open.transaction_id)],
+        ['Transaction', (open) => renderTransaction(open.transaction_id, getServerAddress(overview))],
         ['Producer group', (open) => open.producer_group],
         ['Topic', (open) => open.topic],
         ['Key', (open) => (open.key_unreadable ? '(unreadable)' : createKeyLink(open.key))],
