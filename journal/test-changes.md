@@ -438,3 +438,6 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | `FieldParityTest`, `fields.txt` | Eleven lines that hold only for Pomelo: `POMELO_ORIGIN` and two properties of a dead letter, which [a consumer's own copy needs](stock-redelivery.md). A transaction's `queueOffset` must now always name its group, not only after forwarding |
 | `RetryIdTest#stockRetryKeepsItsIdForANativeConsumer` | A consumer's own copy must now have the native id too |
 | `PartialRestoreTest#moveControllerToAddedGroup` | A drain no longer waits for retention. A transaction that spans two shards keeps the draining group in the cluster instead |
+| `StaleChangeScenarioTest#staleResetDoesNotUndoALaterOne`, `#staleResetOfAMovedQueueDoesNotUndoALaterOne`, `ResetFaultScenarioTest` | A reset is no longer a `CHANGE_PROGRESS` of the client. The same assertions now follow a late `RUN_PROGRESS_STEP` or `RESET_SUBSCRIPTION`, at format version 4; `#resetIsRefusedDuringARollingUpgrade` covers version 3 |
+| The simulator's `Operator` | After a failed call that may have started an operation, it runs an empty reset before anything else, because that operation can now finish later |
+| `PartialSubscriptionScenarioTest#resetCoversAGroupThatLacksTheSubscription` | The reset starts during the partition and completes after it, because its steps now come from the controller |

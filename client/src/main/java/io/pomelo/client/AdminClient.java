@@ -4,6 +4,7 @@ import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.protocol.operation.OperationStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -120,4 +121,9 @@ public interface AdminClient {
   void rollbackTransaction(String transactionId);
 
   CompletableFuture<Void> rollbackTransactionAsync(String transactionId);
+
+  /** Returns the controller's unfinished operations, such as resets, and what they wait for. */
+  List<OperationStatus> listOperations();
+
+  CompletableFuture<List<OperationStatus>> listOperationsAsync();
 }

@@ -36,7 +36,8 @@ public interface ConsumerGroupAdmin {
 
   /**
    * Commits the offsets of {@code plan}. Running members finish their current handler calls, and
-   * continue from the new offsets. After a failure, some queues may be reset; apply the plan again.
+   * continue from the new offsets. The controller carries the reset out, and finishes it even if
+   * the caller dies or gets a TIMEOUT that names the operation. It needs format version 4.
    */
   void applyReset(ResetPlan plan);
 

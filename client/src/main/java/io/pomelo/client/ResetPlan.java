@@ -2,10 +2,17 @@ package io.pomelo.client;
 
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.growth.UnconvertedQueues;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.ResetSubscriptionRequest;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 
 /**
  * The offsets that a reset would commit.
@@ -31,5 +38,26 @@ public record ResetPlan(String consumerGroup, TopicMetadata topic, List<QueueRes
         consumerGroup,
         topic,
         queues.stream().filter(reset -> indexes.contains(reset.queue())).toList());
+  }
+
+  /** Returns the request that applies this plan. Applications do not need it. */
+  public ResetSubscriptionRequest toRequest(UUID operationId) {
+    // The conversion of sealed queues changes offsets.
+    UnconvertedQueues.checkNone(topic, "a reset");
+    Map<Integer, HashRange> rangesByIndex = new HashMap<>();
+    topic.listQueues().forEach(queue -> rangesByIndex.put(queue.index(), queue.hashRange()));
+    List<ResetSubscriptionRequest.Target> targets = new ArrayList<>();
+    for (QueueReset reset : queues) {
+      HashRange range = rangesByIndex.remove(reset.queue());
+      if (range == null || reset.newOffset() < 0) {
+        throw new PomeloException(
+            ErrorCode.INVALID_ARGUMENT,
+            "%s repeats a queue, has a negative offset, or names no queue of topic '%s'"
+                .formatted(reset, topic.name()));
+      }
+      targets.add(new ResetSubscriptionRequest.Target(range, reset.newOffset()));
+    }
+    return new ResetSubscriptionRequest(
+        operationId, consumerGroup, topic.name(), topic.topicId(), topic.layoutVersion(), targets);
   }
 }

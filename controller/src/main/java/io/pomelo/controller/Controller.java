@@ -6,6 +6,7 @@ import io.pomelo.controller.metadata.CatalogStep;
 import io.pomelo.controller.metadata.MetadataCatalog;
 import io.pomelo.controller.metadata.MetadataRecovery;
 import io.pomelo.controller.metadata.MetadataWatches;
+import io.pomelo.controller.metadata.OperationUpdate;
 import io.pomelo.controller.metadata.Relocation;
 import io.pomelo.controller.metadata.ShardStep;
 import io.pomelo.controller.operation.OperationDriver;
@@ -31,12 +32,16 @@ import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.MetadataChangeResponse;
+import io.pomelo.protocol.metadata.OperationRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.RebalanceRequest;
+import io.pomelo.protocol.metadata.ResetSubscriptionRequest;
 import io.pomelo.protocol.metadata.SetGroupStatusRequest;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.metadata.UpdateNodeRequest;
 import io.pomelo.protocol.metadata.WatchMetadataRequest;
+import io.pomelo.protocol.operation.DescribeOperationsRequest;
+import io.pomelo.protocol.operation.OperationStatus;
 import io.pomelo.protocol.security.CredentialDescription;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.StoredCredential;
@@ -84,6 +89,7 @@ public final class Controller implements StateMachine, RequestHandler {
     catalog.getBudgets().restoreCheckpoint(checkpoint);
     catalog.getHistory().restoreCheckpoint(checkpoint);
     catalog.getShards().restoreCheckpoint(checkpoint);
+    catalog.getOperations().restoreCheckpoint(checkpoint);
     this.watches = new MetadataWatches(clock, catalog::getMetadataForGroup);
   }
 
@@ -103,10 +109,10 @@ public final class Controller implements StateMachine, RequestHandler {
     }
   }
 
-  /** On the leader, asks broker groups for their load, and for the memory of new queues. */
+  /** On the leader, sends the requests to broker groups that are due. */
   public void sendRequests(NodeRequestSender sender) {
     if (driver != null) {
-      driver.getReassignments().sendRequests(sender);
+      driver.sendRequests(sender);
     }
   }
 
@@ -133,6 +139,15 @@ public final class Controller implements StateMachine, RequestHandler {
         if (proposer.checkLeadership(request)) {
           checkRecovered();
           Objects.requireNonNull(driver).getReassignments().submitDryRun(request);
+        }
+      }
+      case DESCRIBE_OPERATIONS -> {
+        DescribeOperationsRequest query =
+            request.decodeBody(body, DescribeOperationsRequest::decode);
+        if (proposer.checkLeadership(request)) {
+          List<OperationStatus> statuses =
+              Objects.requireNonNull(driver).getScheduler().describeOperations(query);
+          request.sendResponse(target -> Wire.writeList(target, statuses));
         }
       }
       case LIST_CREDENTIALS -> listCredentials(request);
@@ -168,6 +183,8 @@ public final class Controller implements StateMachine, RequestHandler {
       case ShardStep.COMMAND_TYPE -> applyShardStep(ShardStep.decode(body));
       case MetadataRecovery.ADOPTION_COMMAND_TYPE ->
           catalog.adoptMetadata(ClusterMetadata.decode(body));
+      case OperationUpdate.COMMAND_TYPE ->
+          catalog.applyOperationUpdate(OperationUpdate.decode(body));
       case Relocation.COMMAND_TYPE -> catalog.applyRelocation(Relocation.decode(body));
       case GroupBudgets.COMMAND_TYPE -> catalog.getBudgets().readBudget(body);
       default ->
@@ -209,6 +226,7 @@ public final class Controller implements StateMachine, RequestHandler {
     catalog.getBudgets().captureCheckpoint(builder);
     catalog.getHistory().captureCheckpoint(builder);
     catalog.getShards().captureCheckpoint(builder);
+    catalog.getOperations().captureCheckpoint(builder);
   }
 
   @Override
@@ -246,6 +264,9 @@ public final class Controller implements StateMachine, RequestHandler {
         || (change instanceof AlterTopicRequest alter
             && Objects.requireNonNullElse(alter.minRetentionMs(), 0L) > 0)) {
       checkMinRetentionSupport();
+    }
+    if (change instanceof OperationRequest) {
+      Objects.requireNonNull(driver).getReassignments().checkUpgraded("the operation");
     }
     if (change instanceof RaiseQueueCountRequest raise) {
       Objects.requireNonNull(driver).getReassignments().submitSplit(request, raise);
@@ -381,6 +402,7 @@ public final class Controller implements StateMachine, RequestHandler {
       case ADD_GROUP -> AddGroupRequest.decode(body);
       case ABANDON_GROUPS -> AbandonGroupsRequest.decode(body);
       case REBALANCE -> RebalanceRequest.decode(body);
+      case RESET_SUBSCRIPTION -> ResetSubscriptionRequest.decode(body);
       case SET_GROUP_STATUS -> SetGroupStatusRequest.decode(body);
       default ->
           throw new PomeloException(

@@ -10,6 +10,7 @@ import io.pomelo.broker.consumer.group.GroupCoordinator;
 import io.pomelo.broker.consumer.membership.MemberFilterTable;
 import io.pomelo.broker.consumer.progress.DeadLetterBacklog;
 import io.pomelo.broker.consumer.progress.ExpiredOffsets;
+import io.pomelo.broker.consumer.progress.ProgressStepService;
 import io.pomelo.broker.consumer.progress.SubscriptionEditor;
 import io.pomelo.broker.consumer.state.ExpiryDelays;
 import io.pomelo.broker.consumer.state.GroupState;
@@ -43,6 +44,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   private final ExpiredOffsets expiredOffsets;
   private final DeadLetterBacklog deadLetters;
   private final BrokerComponent reservations;
+  private final ProgressStepService progressSteps;
   private final GroupCoordinator coordinator;
   private final SubscriptionSynchronizer synchronizer;
   private final SelfAssignmentService selfAssignments;
@@ -59,6 +61,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     synchronizer = new SubscriptionSynchronizer(context, groups);
     coordinator = new GroupCoordinator(context, groups, synchronizer, expiredOffsets);
 
+    progressSteps = new ProgressStepService(context, checkpoint, groups, coordinator.getEditor());
     reservations = QueueReservations.createComponent(context, checkpoint, groups);
 
     readScheduler = new ReadScheduler(context, queueTable);
@@ -235,6 +238,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     memberFilters.captureCheckpoint(builder);
     groups.captureCheckpoint(builder);
     reservations.captureCheckpoint(builder);
+    progressSteps.captureCheckpoint(builder);
   }
 
   @Override

@@ -108,6 +108,9 @@ public final class CommandType {
   /** The body is a ReserveQueuesRequest. */
   public static final int RESERVE_QUEUES = 161;
 
+  /** The body is the leader's verdict, and a ProgressStepRequest. */
+  public static final int RUN_PROGRESS_STEP = 200;
+
   /** The body is a BeginLeaveRequest. */
   public static final int BEGIN_LEAVE = 208;
 

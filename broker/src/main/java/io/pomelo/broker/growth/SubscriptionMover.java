@@ -29,6 +29,7 @@ public final class SubscriptionMover implements MoveParticipant, BrokerComponent
           FrameType.LOCK_QUEUES,
           FrameType.COMMIT_OFFSETS,
           FrameType.CHANGE_PROGRESS,
+          FrameType.RUN_PROGRESS_STEP,
           FrameType.RESET_QUEUE,
           FrameType.DELETE_SUBSCRIPTION);
 

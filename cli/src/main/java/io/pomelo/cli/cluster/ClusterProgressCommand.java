@@ -1,6 +1,7 @@
 package io.pomelo.cli.cluster;
 
 import io.pomelo.cli.common.OutputOption;
+import io.pomelo.client.AdminClient;
 import io.pomelo.client.PomeloClient;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -11,7 +12,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "progress",
     description =
-        "Show the moves of shards and the removals of groups that are unfinished, their time left, and what they wait for.")
+        "Show the controller's unfinished moves of shards, removals of groups and other operations, and what they wait for.")
 final class ClusterProgressCommand implements Callable<Integer> {
   @Mixin private final ClusterSelector cluster = new ClusterSelector();
   @Mixin private final OutputOption output = new OutputOption();
@@ -19,7 +20,9 @@ final class ClusterProgressCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (PomeloClient client = cluster.openClient()) {
-      new GrowthProgress(client.newAdminClient().getGrowth().describeGrowth()).printTo(output);
+      AdminClient admin = client.newAdminClient();
+      new GrowthProgress(admin.getGrowth().describeGrowth(), admin.listOperations())
+          .printTo(output);
     }
     return ExitCode.OK;
   }

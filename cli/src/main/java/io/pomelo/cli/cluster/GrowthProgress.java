@@ -5,6 +5,7 @@ import io.pomelo.protocol.Units;
 import io.pomelo.protocol.growth.GrowthStatus;
 import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.growth.MoveProgress;
+import io.pomelo.protocol.operation.OperationStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -16,7 +17,27 @@ record GrowthProgress(
     List<Integer> drainingGroupIds,
     long sealedQueueCount,
     List<MoveRow> moves,
-    List<WaitRow> waits) {
+    List<WaitRow> waits,
+    List<OperationRow> operations) {
+
+  record OperationRow(
+      long operationId,
+      String kind,
+      String subject,
+      int completedCount,
+      int totalCount,
+      @Nullable String waitsFor) {
+    OperationRow(OperationStatus status) {
+      this(
+          status.operationId(),
+          status.kind().name().toLowerCase(Locale.ROOT),
+          status.subject(),
+          status.completedCount(),
+          status.totalCount(),
+          status.waitCause().isEmpty() ? null : status.waitCause());
+    }
+  }
+
   record MoveRow(
       int shardId,
       @Nullable String topic,
@@ -73,12 +94,17 @@ record GrowthProgress(
       List<Integer> movingGroupIds, List<Integer> drainingGroupIds, long sealedQueueCount) {}
 
   GrowthProgress(GrowthStatus status) {
+    this(status, List.of());
+  }
+
+  GrowthProgress(GrowthStatus status, List<OperationStatus> operations) {
     this(
         status.movingGroupIds(),
         status.drainingGroupIds(),
         status.sealedQueueCount(),
         status.moves().stream().map(MoveRow::new).toList(),
-        status.waits().stream().map(WaitRow::new).toList());
+        status.waits().stream().map(WaitRow::new).toList(),
+        operations.stream().map(OperationRow::new).toList());
   }
 
   void printTo(OutputOption output) {
@@ -94,6 +120,10 @@ record GrowthProgress(
     if (!waits.isEmpty()) {
       output.getOut().println();
       output.printRows("waits", waits);
+    }
+    if (!operations.isEmpty()) {
+      output.getOut().println();
+      output.printRows("operations", operations);
     }
   }
 }

@@ -12,6 +12,7 @@ import io.pomelo.client.TopicSettings;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.ControllerOperations;
 import io.pomelo.client.cluster.ControllerRequests;
 import io.pomelo.client.cluster.ControllerRequests.AppliedChange;
 import io.pomelo.client.inspection.ClusterConsumerGroupAdmin;
@@ -32,6 +33,7 @@ import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
+import io.pomelo.protocol.operation.OperationStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -194,6 +196,16 @@ public final class ClusterAdminClient implements AdminClient {
   @Override
   public DeadLetterAdmin getDeadLetters() {
     return new ClusterDeadLetterAdmin(cluster);
+  }
+
+  @Override
+  public List<OperationStatus> listOperations() {
+    return ClientFuture.runBlocking(cluster.getRuntime(), this::listOperationsAsync);
+  }
+
+  @Override
+  public CompletableFuture<List<OperationStatus>> listOperationsAsync() {
+    return new ControllerOperations(cluster).listRunningOperations();
   }
 
   @Override

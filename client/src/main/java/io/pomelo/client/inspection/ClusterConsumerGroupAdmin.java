@@ -15,11 +15,13 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionStatus;
+import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -179,12 +181,42 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
 
   @Override
   public CompletableFuture<Void> applyResetAsync(ResetPlan plan) {
-    SubscriptionReset reset = new SubscriptionReset(requests, plan);
     return requests
         .loadView()
-        .thenApply(reset::checkTopic)
-        .thenCompose(topic -> describeSubscription(plan.consumerGroup(), topic))
-        .thenCompose(parts -> reset.applyPlan());
+        .thenApply(view -> plan.toRequest(new UUID(0, 0)).getTopic(view.getMetadata()))
+        .thenCompose(
+            topic ->
+                describeSubscription(plan.consumerGroup(), topic)
+                    .thenAccept(parts -> checkOffsets(plan, topic, parts)))
+        .thenCompose(
+            checked ->
+                requests
+                    .getOperations()
+                    .runOperation(
+                        FrameType.RESET_SUBSCRIPTION, plan.consumerGroup(), plan::toRequest))
+        .thenAccept(result -> {});
+  }
+
+  /** One broker group must not refuse its offsets after another has committed its own. */
+  private static void checkOffsets(ResetPlan plan, TopicMetadata topic, List<GroupQueues> parts) {
+    Map<Integer, Long> endOffsetsByIndex = new HashMap<>();
+    for (GroupQueues part : parts) {
+      for (QueueDescription description : part.queues()) {
+        QueueMetadata queue = topic.findQueue(part.groupId(), description.queueId());
+        if (queue != null) {
+          endOffsetsByIndex.put(queue.index(), description.endOffset());
+        }
+      }
+    }
+    for (QueueReset reset : plan.queues()) {
+      long endOffset = endOffsetsByIndex.getOrDefault(reset.queue(), Long.MAX_VALUE);
+      if (reset.newOffset() > endOffset) {
+        throw new PomeloException(
+            ErrorCode.INVALID_ARGUMENT,
+            "offset %d of queue %d is not between 0 and %d"
+                .formatted(reset.newOffset(), reset.queue(), endOffset));
+      }
+    }
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.pomelo.client.inspection;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.ControllerOperations;
 import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.client.cluster.RequestException;
 import io.pomelo.client.runtime.ClientFuture;
@@ -63,6 +64,10 @@ public final class LeaderRequests {
   LeaderRequests(ClusterClient cluster, @Nullable UnreachableGroups outage) {
     this.cluster = cluster;
     this.outage = outage;
+  }
+
+  ControllerOperations getOperations() {
+    return new ControllerOperations(cluster);
   }
 
   /** Sends a read, whose result is {@code emptyResult} if the group is omitted. */

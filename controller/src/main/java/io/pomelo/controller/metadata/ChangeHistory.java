@@ -12,6 +12,7 @@ import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.OperationIds;
+import io.pomelo.protocol.metadata.OperationRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.UpdateNodeRequest;
 import io.pomelo.storage.checkpoint.Checkpoint;
@@ -80,6 +81,7 @@ public final class ChangeHistory {
       case DeleteTopicRequest delete -> "topic " + delete.name();
       case ChangeCredentialRequest credential -> "credential " + credential.name();
       case UpdateNodeRequest update -> "node " + update.node().nodeId();
+      case OperationRequest operation -> operation.describeSubject();
       default -> "the broker groups";
     };
   }

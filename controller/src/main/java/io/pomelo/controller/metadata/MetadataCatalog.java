@@ -10,6 +10,7 @@ import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.growth.UnconvertedQueues;
 import io.pomelo.protocol.metadata.AbandonGroupsRequest;
 import io.pomelo.protocol.metadata.AddGroupRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
@@ -20,8 +21,10 @@ import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.protocol.metadata.OperationRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.RebalanceRequest;
+import io.pomelo.protocol.metadata.ResetSubscriptionRequest;
 import io.pomelo.protocol.metadata.SetGroupStatusRequest;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.Topology;
@@ -57,6 +60,7 @@ public final class MetadataCatalog implements Encodable {
   private final TopologyEditor topologyEditor;
   private final SequencedMap<UUID, Long> versionsByOperationId = new LinkedHashMap<>();
   private final ChangeHistory history = new ChangeHistory();
+  private final OperationCatalog operations = new OperationCatalog();
   private ClusterMetadata metadata;
   private @Nullable UnpublishedMove unpublishedMove;
   private int nextTopicId;
@@ -136,6 +140,10 @@ public final class MetadataCatalog implements Encodable {
     return history;
   }
 
+  public OperationCatalog getOperations() {
+    return operations;
+  }
+
   public GroupBudgets getBudgets() {
     return placer.getBudgets();
   }
@@ -190,6 +198,7 @@ public final class MetadataCatalog implements Encodable {
               CredentialEditor.applyChange(metadata, credential);
           case AddGroupRequest add -> topologyEditor.addGroup(metadata, add);
           case RebalanceRequest _ -> requestRebalance();
+          case OperationRequest operation -> startOperation(operation);
           case AbandonGroupsRequest abandon -> {
             checkAbandonment(abandon.groupIds());
             yield abandonGroups(abandon.groupIds(), placer, shards, topologyEditor);
@@ -287,6 +296,10 @@ public final class MetadataCatalog implements Encodable {
     }
   }
 
+  public void applyOperationUpdate(OperationUpdate update) {
+    operations.applyUpdate(update);
+  }
+
   public void applyRelocation(Relocation relocation) {
     if (unpublishedMove == null) {
       metadata = ShardCatalog.cancelEarlierMoves(relocation.applyTo(metadata));
@@ -360,6 +373,16 @@ public final class MetadataCatalog implements Encodable {
       // Only apply may refuse a change, because a deposed leader's state can be outdated.
       return metadata;
     }
+  }
+
+  private ClusterMetadata startOperation(OperationRequest request) {
+    switch (request) {
+      case ResetSubscriptionRequest reset ->
+          UnconvertedQueues.checkNone(reset.getTopic(metadata), "a reset");
+    }
+    ClusterMetadata next = metadata.changeLayouts(List.of());
+    operations.addOperation(next.getVersion(), request);
+    return next;
   }
 
   private ClusterMetadata requestRebalance() {

@@ -24,6 +24,7 @@ final class LeaderCall implements NodeRequestSender.Callback {
   private final Clock clock;
   private final Consumer<ByteBuf> responseHandler;
   private @Nullable PomeloException refusal;
+  private @Nullable PomeloException lastFailure;
   private boolean isAnswered;
   private boolean isInFlight;
   private boolean wasRedirected;
@@ -44,6 +45,10 @@ final class LeaderCall implements NodeRequestSender.Callback {
   /** Returns the group's LIMIT_EXCEEDED, which a repetition would get too. */
   @Nullable PomeloException getRefusal() {
     return refusal;
+  }
+
+  @Nullable PomeloException getLastFailure() {
+    return lastFailure;
   }
 
   /** Returns the node that most likely leads the group. */
@@ -69,8 +74,9 @@ final class LeaderCall implements NodeRequestSender.Callback {
 
   @Override
   public void onFailure(ErrorCode errorCode, ErrorResponse error) {
+    lastFailure = new PomeloException(errorCode, error.message());
     if (errorCode == ErrorCode.LIMIT_EXCEEDED) {
-      refusal = new PomeloException(errorCode, error.message());
+      refusal = lastFailure;
     }
     isInFlight = false;
     int leaderIndex = nodeIds.indexOf(error.leaderId());

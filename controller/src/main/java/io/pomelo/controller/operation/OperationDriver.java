@@ -8,6 +8,7 @@ import io.pomelo.controller.metadata.MetadataRecovery;
 import io.pomelo.controller.metadata.ShardCatalog;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.GrowthStatus;
 import io.pomelo.protocol.growth.GrowthWait;
@@ -51,6 +52,7 @@ public final class OperationDriver {
   private final Clock clock;
   private final GroupReports reports;
   private final ReassignmentDriver reassignments;
+  private final OperationScheduler scheduler;
   private final MetadataRecovery recovery;
   private boolean isStepInFlight;
   private long nextCheckNanos;
@@ -65,6 +67,7 @@ public final class OperationDriver {
     reports = new GroupReports(clock);
     recovery = new MetadataRecovery(catalog, log, proposer, clock);
     reassignments = new ReassignmentDriver(catalog, log, proposer, clock, reports);
+    scheduler = new OperationScheduler(catalog, proposer, clock);
     nextCheckNanos = clock.getMonotonicNanos();
     nextRemovalNanos = nextCheckNanos;
   }
@@ -86,6 +89,18 @@ public final class OperationDriver {
 
   public ReassignmentDriver getReassignments() {
     return reassignments;
+  }
+
+  public OperationScheduler getScheduler() {
+    return scheduler;
+  }
+
+  /** Sends the requests to broker groups that are due. */
+  public void sendRequests(NodeRequestSender sender) {
+    reassignments.sendRequests(sender);
+    if (!recovery.isPending()) {
+      scheduler.poll(sender);
+    }
   }
 
   public void poll() {

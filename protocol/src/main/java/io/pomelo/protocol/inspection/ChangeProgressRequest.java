@@ -1,6 +1,8 @@
 package io.pomelo.protocol.inspection;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import java.util.List;
@@ -113,6 +115,18 @@ public record ChangeProgressRequest(
   @Override
   public void encode(ByteBuf target) {
     encode(target, /* includesDefaults= */ false);
+  }
+
+  /** Reads what {@link #encodeNested} wrote. */
+  public static ChangeProgressRequest decodeNested(ByteBuf source) {
+    return decode(source.readSlice(Wire.readCount(source)));
+  }
+
+  /** Writes the request behind its size, because its last fields are optional. */
+  public void encodeNested(ByteBuf target) {
+    ByteBuf nested = Unpooled.buffer();
+    encode(nested);
+    Wire.writeBytes(target, ByteBufUtil.getBytes(nested));
   }
 
   void encode(ByteBuf target, boolean includesDefaults) {

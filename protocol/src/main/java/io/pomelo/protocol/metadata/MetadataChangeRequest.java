@@ -13,6 +13,7 @@ public sealed interface MetadataChangeRequest extends Encodable
         ChangeCredentialRequest,
         AddGroupRequest,
         RebalanceRequest,
+        OperationRequest,
         AbandonGroupsRequest,
         SetGroupStatusRequest {
   /**

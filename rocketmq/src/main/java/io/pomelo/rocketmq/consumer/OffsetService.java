@@ -2,8 +2,7 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.cluster.Call;
-import io.pomelo.client.inspection.LeaderRequests;
-import io.pomelo.client.inspection.SubscriptionReset;
+import io.pomelo.client.cluster.ControllerOperations;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.connector.cluster.MessageReader;
@@ -202,7 +201,11 @@ final class OffsetService {
                   .thenApply(_ -> List.of());
             })
         .thenCompose(
-            _ -> new SubscriptionReset(new LeaderRequests(gateway.getCluster()), plan).applyPlan());
+            _ ->
+                new ControllerOperations(gateway.getCluster())
+                    .runOperation(
+                        FrameType.RESET_SUBSCRIPTION, plan.consumerGroup(), plan::toRequest))
+        .thenAccept(_ -> {});
   }
 
   CompletableFuture<?> flushCommits(String group) {

@@ -43,9 +43,11 @@ import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
+import io.pomelo.protocol.metadata.ResetSubscriptionRequest;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.NodeStatusRequest;
+import io.pomelo.protocol.operation.DescribeOperationsRequest;
 import io.pomelo.protocol.producer.CloseSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.protocol.producer.ProduceBatch;
@@ -122,7 +124,10 @@ public final class RequestAuthorizer {
           this::denyRequest;
       case READ_HISTORY_INDEX, READ_HISTORY_MESSAGES, FIND_HISTORY_OFFSET, LIST_NEEDED_HISTORY ->
           this::denyRequest;
-      case REPORT_BUDGET, RESERVE_QUEUES -> this::denyRequest;
+      case REPORT_BUDGET, RESERVE_QUEUES, RUN_PROGRESS_STEP -> this::denyRequest;
+      case RESET_SUBSCRIPTION -> checkBody(ResetSubscriptionRequest::decode, this::checkReset);
+      case DESCRIBE_OPERATIONS ->
+          checkBody(DescribeOperationsRequest::decode, this::checkOperationsVisible);
       case READ_SHARD,
           DECIDE_MOVE,
           CANCEL_OWNED_TIMERS,
@@ -366,6 +371,24 @@ public final class RequestAuthorizer {
     }
   }
 
+  /** The controller refuses the request unless its topic's name and id match. */
+  private void checkReset(ResetSubscriptionRequest reset) {
+    principal.checkPermission(
+        ADMIN_GROUP, getOwningGroup(reset.consumerGroup(), reset.topicName()));
+    principal.checkPermission(CONSUME, reset.topicName());
+  }
+
+  private void checkOperationsVisible(DescribeOperationsRequest describe) {
+    // Whoever resolves a group's dead letters can also reset the subscription that marks them.
+    boolean isResolving = describe.consumerGroup().equals(DeadLetterAdmin.RESOLVING_GROUP);
+    if (isResolving && !principal.isPermitted(MONITOR)) {
+      principal.checkAnyPermission(ADMIN_GROUP);
+    } else if (describe.consumerGroup().isEmpty()
+        || !principal.isPermitted(ADMIN_GROUP, describe.consumerGroup())) {
+      principal.checkPermission(MONITOR);
+    }
+  }
+
   private Runnable checkProgressChange(Function<ByteBuf, SubscriptionId> idDecoder) {
     return checkBody(
         idDecoder,
@@ -385,9 +408,14 @@ public final class RequestAuthorizer {
   /** The subscription that marks a group's dead letters as resolved belongs to that group. */
   private String getOwningGroup(SubscriptionId subscription) {
     TopicMetadata topic = broker.get().getQueues().findTopicById(subscription.topicId());
-    String topicOwner = topic == null ? null : TopicNames.findConsumerGroup(topic.name());
-    boolean isResolving = subscription.consumerGroup().equals(DeadLetterAdmin.RESOLVING_GROUP);
-    return isResolving && topicOwner != null ? topicOwner : subscription.consumerGroup();
+    return getOwningGroup(subscription.consumerGroup(), topic == null ? "" : topic.name());
+  }
+
+  private static String getOwningGroup(String consumerGroup, String topicName) {
+    String topicOwner = TopicNames.findConsumerGroup(topicName);
+    return consumerGroup.equals(DeadLetterAdmin.RESOLVING_GROUP) && topicOwner != null
+        ? topicOwner
+        : consumerGroup;
   }
 
   /** An empty {@code consumerGroup} stands for all groups. */

@@ -68,9 +68,11 @@ import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
+import io.pomelo.protocol.metadata.ResetSubscriptionRequest;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.NodeStatusRequest;
+import io.pomelo.protocol.operation.DescribeOperationsRequest;
 import io.pomelo.protocol.producer.BatchLimit;
 import io.pomelo.protocol.producer.CloseSessionRequest;
 import io.pomelo.protocol.producer.LeaderTime;
@@ -528,6 +530,10 @@ class AuthorizationTest {
             /* isDryRun= */ false));
     bodies.put(FrameType.GET_FENCING_TOKEN, subscription);
     bodies.put(FrameType.CHECK_ADDRESSEE, subscription);
+    bodies.put(
+        FrameType.RESET_SUBSCRIPTION,
+        new ResetSubscriptionRequest(operationId, "owner", topic, topicId, 0, List.of()));
+    bodies.put(FrameType.DESCRIBE_OPERATIONS, new DescribeOperationsRequest(0, "owner"));
     bodies.put(FrameType.DELETE_SUBSCRIPTION, subscription);
     return bodies;
   }

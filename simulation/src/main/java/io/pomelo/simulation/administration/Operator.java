@@ -50,6 +50,9 @@ final class Operator {
   private boolean mayHaveMinRetention;
   private boolean isFinished;
 
+  /** After a failed call, its operation may still start or run in the controller. */
+  private boolean mayHavePendingOperation;
+
   Operator(
       Kernel kernel,
       MessageHistory history,
@@ -77,6 +80,10 @@ final class Operator {
   }
 
   private void startOperation() {
+    if (mayHavePendingOperation) {
+      awaitPendingOperation();
+      return;
+    }
     if (!isActive.getAsBoolean()) {
       history.clearPoison();
       if (mayHaveMinRetention) {
@@ -98,6 +105,37 @@ final class Operator {
       case 5 -> resolveDeadLetters();
       default -> addDeadLetter();
     }
+  }
+
+  /**
+   * A reset of no queue follows the group's running operations, and supersedes its late requests.
+   */
+  private void awaitPendingOperation() {
+    attemptCall(
+        admin.describeTopicAsync(MessageHistory.DURABLE_TOPIC),
+        topic ->
+            attemptCall(
+                admin.getConsumerGroups().applyResetAsync(new ResetPlan(GROUP, topic, List.of())),
+                _ -> {
+                  mayHavePendingOperation = false;
+                  scheduleOperation();
+                },
+                _ -> scheduleOperation()),
+        _ -> scheduleOperation());
+  }
+
+  /** Like {@link #attemptCall}, for a call that starts an operation in the controller. */
+  private <T> void attemptOperation(
+      CompletableFuture<T> call, Consumer<T> onSuccess, Consumer<PomeloException> onFailure) {
+    attemptCall(
+        call,
+        onSuccess,
+        failure -> {
+          // Below format version 4, no operation starts.
+          mayHavePendingOperation |=
+              !String.valueOf(failure.getMessage()).contains("needs format version 4");
+          onFailure.accept(failure);
+        });
   }
 
   private TopicSettings drawDurableSettings() {
@@ -165,9 +203,10 @@ final class Operator {
                   .filter(reset -> reset.newOffset() < reset.committedOffset())
                   .map(ResetPlan.QueueReset::queue)
                   .collect(Collectors.toSet());
-          finishWith(
+          attemptOperation(
               admin.getConsumerGroups().applyResetAsync(plan.selectQueues(queues)),
-              RecoveryPath.SUBSCRIPTION_RESET);
+              _ -> finishOperation(RecoveryPath.SUBSCRIPTION_RESET),
+              _ -> scheduleOperation());
         },
         _ -> scheduleOperation());
   }

@@ -392,8 +392,11 @@ class PartialSubscriptionScenarioTest {
 
     ResetPlan plan =
         scenario.awaitResult(groups.planResetAsync(NAME, NAME, ResetTarget.toEarliest()));
-    scenario.awaitResult(groups.applyResetAsync(plan));
+    // The controller reaches group 1 only after the partition.
+    CompletableFuture<Void> reset = groups.applyResetAsync(plan);
+    scenario.runForMs(1000);
     heal.run();
+    scenario.awaitResult(reset);
     startConsumer(new ScriptedClient(scenario), ConsumerBuilder::startAtLatest);
 
     assertThat(plan.queues()).hasSize(GROUP_COUNT);

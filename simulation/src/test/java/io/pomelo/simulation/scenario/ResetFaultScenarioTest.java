@@ -75,7 +75,8 @@ class ResetFaultScenarioTest {
     startAcrossSplit(split);
     ResetPlan plan = split.planReset(ResetTarget.toEarliest());
     ScriptedClient operator = new ScriptedClient(split.scenario);
-    CompletableFuture<Runnable> pause = pauseAtRequest(split, operator, FrameType.CHANGE_PROGRESS);
+    CompletableFuture<Runnable> pause =
+        pauseAtRequest(split, operator, FrameType.RUN_PROGRESS_STEP);
 
     var _ = operator.client.newAdminClient().getConsumerGroups().applyResetAsync(plan);
     split.scenario.awaitResult(pause);
@@ -142,7 +143,7 @@ class ResetFaultScenarioTest {
     ScriptedClient operator = new ScriptedClient(split.scenario);
     AtomicInteger remainingCount = new AtomicInteger(requestCount);
     split.scenario.observeRequests(
-        FrameType.CHANGE_PROGRESS,
+        FrameType.RUN_PROGRESS_STEP,
         _ -> {
           if (remainingCount.decrementAndGet() == 0) {
             var _ = operator.machine.pauseProcess();

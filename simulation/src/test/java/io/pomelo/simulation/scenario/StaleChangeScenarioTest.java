@@ -51,12 +51,20 @@ class StaleChangeScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, false", "3, true"})
-  void staleResetDoesNotUndoALaterOne(int formatVersion, boolean replacesLeader) {
-    SplitTopic split = new SplitTopic(Scenario.startAtFormatVersion(formatVersion));
+  @CsvSource({
+    "RESET_SUBSCRIPTION, false",
+    "RESET_SUBSCRIPTION, true",
+    "RUN_PROGRESS_STEP, false",
+    "RUN_PROGRESS_STEP, true"
+  })
+  void staleResetDoesNotUndoALaterOne(FrameType type, boolean replacesLeader) {
+    SplitTopic split = new SplitTopic(1);
     split.createSubscription();
     split.sendBodies("1");
-    Runnable retransmission = captureRequest(split, FrameType.CHANGE_PROGRESS);
+    Runnable retransmission =
+        type == FrameType.RESET_SUBSCRIPTION
+            ? captureAsAnotherCommand(split, type)
+            : captureRequest(split, type);
     split.applyReset(split.planReset(ResetTarget.toLatest()));
     split.applyReset(split.planReset(ResetTarget.toEarliest()));
     if (replacesLeader) {
@@ -76,11 +84,39 @@ class StaleChangeScenarioTest {
     split.prepareTransaction("open");
     split.splitOrMove(/* isMove= */ true);
     split.topic.sendBodies("other", List.of("1"));
-    Runnable retransmission = captureRequest(split, FrameType.CHANGE_PROGRESS);
+    Runnable retransmission = captureRequest(split, FrameType.RUN_PROGRESS_STEP);
     split.applyReset(split.planReset(ResetTarget.toLatest()));
     split.applyReset(split.planReset(ResetTarget.toEarliest()));
 
     retransmission.run();
+
+    split.startConsumer(ConsumerBuilder::ordered);
+    assertThat(split.collectBodies()).containsExactly("1");
+  }
+
+  @Test
+  void repeatedStepReplaysNothing() {
+    SplitTopic split = new SplitTopic(1);
+    split.startConsumer(ConsumerBuilder::ordered);
+    split.sendBodies("1");
+    assertThat(split.collectBodies()).containsExactly("1");
+    Runnable retransmission = captureRequest(split, FrameType.RUN_PROGRESS_STEP);
+    split.applyReset(split.planReset(ResetTarget.toEarliest()));
+    assertThat(split.collectBodies()).containsExactly("1");
+
+    retransmission.run();
+
+    assertThat(split.collectBodies()).containsExactly("1");
+  }
+
+  @Test
+  void resetIsRefusedDuringARollingUpgrade() {
+    SplitTopic split = new SplitTopic(Scenario.startAtFormatVersion(3));
+    split.createSubscription();
+    split.sendBodies("1");
+
+    assertThatThrownBy(() -> split.applyReset(split.planReset(ResetTarget.toLatest())))
+        .hasMessageContaining("needs format version 4");
 
     split.startConsumer(ConsumerBuilder::ordered);
     assertThat(split.collectBodies()).containsExactly("1");

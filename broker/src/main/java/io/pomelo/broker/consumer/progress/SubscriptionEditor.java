@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Applies operators' changes to subscriptions. A queue whose progress changes is granted to its
@@ -87,22 +88,62 @@ public final class SubscriptionEditor {
 
   private void handleChange(Request request, FencedRequest<ChangeProgressRequest> fenced) {
     ChangeProgressRequest change = fenced.body();
-    checkQueuesPresent(change);
     Runnable fenceCheck =
         fence.admitChange(
             fenced.token(),
             change.subscription(),
             change.offsets().stream().mapToInt(QueueOffset::queueId).toArray());
+    checkChange(
+        change,
+        _ ->
+            request.runOrRefuse(
+                () -> {
+                  fenceCheck.run();
+                  boolean renewsAssignments = needsNewAssignments(change);
+                  proposer.proposeRequest(
+                      request,
+                      CommandType.CHANGE_PROGRESS,
+                      body -> change.encode(body.writeBoolean(renewsAssignments)));
+                }),
+        refusal -> request.sendError(refusal.getErrorCode(), refusal.getMessage()));
+  }
+
+  /**
+   * Runs the leader's checks of {@code change}, and then one of the handlers.
+   *
+   * @param successHandler receives the visible positions for {@link #changeProgress}
+   */
+  void checkChange(
+      ChangeProgressRequest change,
+      Consumer<List<Long>> successHandler,
+      Consumer<PomeloException> refusalHandler) {
     Subscription subscription = directory.findSubscription(change.subscription());
-    if (subscription != null) {
-      computeChanges(subscription, change.action(), change.checkedOffsets(), FormatVersion.CURRENT);
-      // Below format version 3, applying the command would accept an eviction.
-      computeChanges(subscription, change.action(), change.offsets(), FormatVersion.CURRENT);
-    }
-    if (change.action() != Action.REDELIVER || subscription == null) {
-      proposeChange(request, change);
+    try {
+      checkLayout(change.subscription(), change.layoutVersion());
+      checkQueuesPresent(change);
+      if (subscription != null) {
+        computeChanges(
+            subscription, change.action(), change.checkedOffsets(), FormatVersion.CURRENT);
+        // Below format version 3, applying the command would accept an eviction.
+        computeChanges(subscription, change.action(), change.offsets(), FormatVersion.CURRENT);
+        if (change.action() == Action.REDELIVER) {
+          checkRedeliverable(subscription, change);
+        }
+      }
+    } catch (PomeloException refusal) {
+      refusalHandler.accept(refusal);
       return;
     }
+    if (subscription != null && change.action() == Action.REDELIVER) {
+      new RedeliveryCheck(
+              state.getQueueTable(), subscription, change.offsets(), successHandler, refusalHandler)
+          .checkRemainingOffsets();
+    } else {
+      successHandler.accept(List.of());
+    }
+  }
+
+  private void checkRedeliverable(Subscription subscription, ChangeProgressRequest change) {
     // The broker has only the filter's hash, and no record of the filter that accepted a message.
     if (subscription.getConditionHash() != KeyHash.NO_KEY) {
       throw new PomeloException(
@@ -120,30 +161,16 @@ public final class SubscriptionEditor {
           "topic '%s' has the backlog-policy drop, which may delete the message before its delivery"
               .formatted(topic.name()));
     }
-    new RedeliveryCheck(
-            state.getQueueTable(),
-            request,
-            subscription,
-            change.offsets(),
-            () -> {
-              fenceCheck.run();
-              proposeChange(request, change);
-            })
-        .checkRemainingOffsets();
   }
 
-  private void proposeChange(Request request, ChangeProgressRequest change) {
-    checkLayout(change.subscription(), change.layoutVersion());
-    // An owner that reports the message as blocking learns of its acknowledgement from the next
-    // response. That avoids the duplicates of other keys that a new assignment causes.
-    boolean renewsAssignments =
-        change.action() != Action.ACKNOWLEDGE
-            || !change.offsets().stream()
-                .allMatch(target -> isReportedByOwner(change.subscription(), target));
-    proposer.proposeRequest(
-        request,
-        CommandType.CHANGE_PROGRESS,
-        body -> change.encode(body.writeBoolean(renewsAssignments)));
+  /**
+   * An owner that reports the message as blocking learns of its acknowledgement from the next
+   * response. That avoids the duplicates of other keys that a new assignment causes.
+   */
+  boolean needsNewAssignments(ChangeProgressRequest change) {
+    return change.action() != Action.ACKNOWLEDGE
+        || !change.offsets().stream()
+            .allMatch(target -> isReportedByOwner(change.subscription(), target));
   }
 
   private boolean isReportedByOwner(SubscriptionId id, QueueOffset target) {
@@ -162,19 +189,37 @@ public final class SubscriptionEditor {
   private boolean applyChange(Command command) {
     boolean renewsAssignments = command.body().readBoolean();
     ChangeProgressRequest change = ChangeProgressRequest.decode(command.body());
-    Subscription subscription;
-    Map<Integer, QueueProgress> progressBySlot;
     try {
-      if (state.getFormatVersion() >= FormatVersion.V3) {
-        checkLayout(change.subscription(), change.layoutVersion());
-        checkQueuesPresent(change);
-      }
-      subscription = getSubscription(change.subscription(), change.createsSubscription());
-      progressBySlot =
-          computeChanges(subscription, change.action(), change.offsets(), state.getFormatVersion());
+      changeProgress(change, renewsAssignments, List.of());
     } catch (PomeloException refusal) {
       command.sendError(refusal.getErrorCode(), refusal.getMessage());
       return true;
+    }
+    command.sendResponse(Encodable.EMPTY);
+    return true;
+  }
+
+  /**
+   * Applies {@code change}, or throws the {@link PomeloException} that refuses it.
+   *
+   * @param visiblePositions those of redelivered messages, which may have expired since their check
+   */
+  void changeProgress(
+      ChangeProgressRequest change, boolean renewsAssignments, List<Long> visiblePositions) {
+    if (state.getFormatVersion() >= FormatVersion.V3) {
+      checkLayout(change.subscription(), change.layoutVersion());
+      checkQueuesPresent(change);
+    }
+    Subscription subscription =
+        getSubscription(change.subscription(), change.createsSubscription());
+    Map<Integer, QueueProgress> progressBySlot =
+        computeChanges(subscription, change.action(), change.offsets(), state.getFormatVersion());
+    for (int index = 0; index < visiblePositions.size(); index++) {
+      QueueOffset target = change.offsets().get(index);
+      if (visiblePositions.get(index)
+          < state.getQueueTable().getExpiredPosition(target.queueId())) {
+        throw RedeliveryCheck.newExpiredException(target);
+      }
     }
     progressBySlot.keySet().forEach(slot -> state.recordChange(subscription, slot));
     if (change.action() != Action.REDELIVER) {
@@ -209,8 +254,6 @@ public final class SubscriptionEditor {
     if (renewsAssignments) {
       state.renewAssignments(subscription, progressBySlot.keySet());
     }
-    command.sendResponse(Encodable.EMPTY);
-    return true;
   }
 
   public Subscription getSubscription(SubscriptionId id, boolean createsSubscription) {

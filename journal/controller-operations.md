@@ -1,0 +1,37 @@
+# Resets, node replacements and dead-letter moves as controller operations
+
+## Problem
+
+In 0.3.0 the client library and the command line ran these three, one request at a time. An interrupted reset reported "only some queues may
+have been reset", an interrupted dead-letter move left a copy whose original was unacknowledged, and brokers defended themselves against
+late requests with a fence in the leader's memory.
+
+**Invariant.** An operation that the controller has accepted ends without its caller. Each of its steps takes effect at most once, and
+never after a step of a later operation on the same subject.
+
+## Mechanism
+
+| Part | Decision | Rejected |
+|---|---|---|
+| Planning | The caller only reads. Its request is the whole plan, in terms that survive splits and moves: a topic id, routing hashes and offsets | Planning in the controller: a dry run and a confirmation need the plan first, and the searches would be written twice |
+| Start | One metadata change. It therefore has the retries and the base version of all changes, so an abandoned start cannot follow a later one. The resulting metadata version is the operation's id, which rises across restores | An id from the caller has no order |
+| State | A checkpoint section of the controller, outside the metadata | Every step would be a metadata version for all groups and clients |
+| Order | The operations of one subject (a consumer group, or a broker group) run in the order of their ids | Refusing the second makes every caller retry |
+| Step | The controller logs a step before it sends it, and takes no other until that group has logged an outcome. A new leader repeats the logged step | Deriving the step from the layout: after a move, a new leader would repeat in the target what the source had applied |
+| At most once | Each running operation has one of 256 slots. A group keeps the last step id and outcome of each slot, refusals included | A table by subscription disappears with the subscription, and a table by operation grows |
+
+## Interactions
+
+| Meets | Reset |
+|---|---|
+| The caller dies | Finishes |
+| Controller failover | The logged step is repeated, and the group returns its stored outcome |
+| A group is down | Before the start: refused, nothing changes. Later: waits, and names the group |
+| Split or move | The group logs a refusal. The next step gives each new queue the offset of its hashes |
+| Another reset | Runs afterward |
+| Open transaction, pending timer | Unaffected: their messages get offsets above the plan's |
+| Topic deleted | Fails; nothing remains to reset |
+| Restore or promotion of the controller | Fails, with its count of finished queues: a lost later operation may have followed it |
+| Full disk | Uses the reserved space, as commits do |
+| Mixed versions | Refused until all groups have format version 4 |
+| Kinds of client | The group applies the same change as before, so each kind restarts as before |
