@@ -3,7 +3,7 @@ import { createCard, createStatistics, createTable } from '../components.js';
 import { MISSING, formatCount, formatDuration, formatSize } from '../format.js';
 
 const formatName = (constant) => constant.toLowerCase().replaceAll('_', ' ');
-const formatGroupIds = (groupIds) => groupIds.join(', ') || 'none';
+const formatGroupIds = (groupIds) => groupIds.map((groupId) => `group ${groupId}`).join(', ') || 'none';
 
 export const movesPage = {
   title: 'Moves',
