@@ -8,6 +8,19 @@ public interface Consumer extends AutoCloseable {
   int getAssignedQueueCount();
 
   /**
+   * Makes a reader continue at {@code position} in the queues that it names, and returns once the
+   * earlier handler calls have ended. As in a reset, a call that has hung for 5 s is interrupted if
+   * the position skips its message. A failed seek changes nothing. A handler must use {@link
+   * #seekAsync}, and not wait for it.
+   *
+   * @throws io.pomelo.protocol.PomeloException with INVALID_ARGUMENT for a member of a consumer
+   *     group, whose progress {@link ConsumerGroupAdmin#applyReset} changes
+   */
+  void seek(ReadPosition position);
+
+  CompletableFuture<Void> seekAsync(ReadPosition position);
+
+  /**
    * Returns a future that completes when the consumer has stopped: normally after {@link #close} or
    * a {@link StopConsumingException}, and exceptionally after an error that no retry can resolve.
    */
@@ -18,10 +31,6 @@ public interface Consumer extends AutoCloseable {
    * group. Returns {@link #getTermination}. A handler may call this method; its message is
    * acknowledged when it returns. If calls are still running after {@link
    * ConsumerBuilder#closeTimeout}, the consumer leaves without them and terminates with TIMEOUT.
-   *
-   * <p>A queue cannot move while a call is running in it. If that lasts for 3 s, its other keys are
-   * handled again until the call returns, unless a handler has closed the consumer. No call starts
-   * after the termination.
    */
   CompletableFuture<Void> closeAsync();
 

@@ -53,6 +53,12 @@ public interface ConsumerBuilder {
   ConsumerBuilder startAtLatest();
 
   /**
+   * Starts a reader at {@code position}. That needs a leader in each broker group of its topics. A
+   * queue that the position does not name starts as it would without one.
+   */
+  ConsumerBuilder startAt(ReadPosition position);
+
+  /**
    * Reads from each broker group's leader while it is reachable. A message then arrives one network
    * hop earlier than from a follower. Followers are the default, because the leader's network and
    * replica thread also carry all sends. Use it for a consumer with little traffic and strict

@@ -4,6 +4,7 @@ import io.pomelo.client.admin.ClusterAdminClient;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.LeaderConnector;
 import io.pomelo.client.consumer.ConsumerFactory;
+import io.pomelo.client.inspection.ClusterPositionResolver;
 import io.pomelo.client.producer.BatchingProducer;
 import io.pomelo.client.producer.BatchingTransactionProducer;
 import io.pomelo.client.runtime.ClientFuture;
@@ -31,7 +32,8 @@ public final class PomeloClient implements AutoCloseable {
   private PomeloClient(ClusterClient cluster) {
     this.cluster = cluster;
     cluster.getMetadataCache().setNeedsAllTopics(false);
-    consumerFactory = new ConsumerFactory(cluster);
+    consumerFactory =
+        new ConsumerFactory(cluster, new ClusterPositionResolver(cluster), /* isInNode= */ false);
   }
 
   public static Builder builder() {

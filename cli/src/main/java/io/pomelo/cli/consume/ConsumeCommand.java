@@ -3,11 +3,14 @@ package io.pomelo.cli.consume;
 import io.pomelo.cli.common.ClientOptions;
 import io.pomelo.cli.common.OutputOption;
 import io.pomelo.cli.common.ShutdownHook;
+import io.pomelo.cli.common.TimeConverter;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.client.ReadPosition;
 import io.pomelo.protocol.Units;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -86,6 +89,20 @@ public final class ConsumeCommand implements Callable<Integer> {
       description = "Skip existing messages, unless the group already subscribes to the topic.")
   private boolean startAtLatest;
 
+  @Option(
+      names = "--from-time",
+      paramLabel = "TIME",
+      converter = TimeConverter.class,
+      description = "Without --group, start at this time: " + TimeConverter.FORMS + ".")
+  private @Nullable Long fromTimeMs;
+
+  @Option(
+      names = "--from-offset",
+      paramLabel = "N",
+      description =
+          "Without --group, start each queue at this offset, or at its end if it is shorter.")
+  private @Nullable Long fromOffset;
+
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
     checkOptions();
@@ -101,6 +118,10 @@ public final class ConsumeCommand implements Callable<Integer> {
       builder.closeTimeout(CLOSE_TIMEOUT);
       if (startAtLatest) {
         builder.startAtLatest();
+      } else if (fromTimeMs != null) {
+        builder.startAt(ReadPosition.ofTime(Instant.ofEpochMilli(fromTimeMs)));
+      } else if (fromOffset != null) {
+        builder.startAt(ReadPosition.ofOffset(fromOffset));
       }
       ShutdownHook shutdownHook =
           new ShutdownHook(
@@ -121,6 +142,17 @@ public final class ConsumeCommand implements Callable<Integer> {
   private void checkOptions() {
     if (filter != null && tags.length > 0) {
       throw newUsageError("--filter excludes --tag; compare TAGS in the filter instead");
+    }
+    int positionCount = (fromTimeMs == null ? 0 : 1) + (fromOffset == null ? 0 : 1);
+    if (positionCount + (startAtLatest ? 1 : 0) > 1) {
+      throw newUsageError("--latest, --from-time and --from-offset exclude each other");
+    }
+    if (positionCount > 0 && group != null) {
+      throw newUsageError(
+          "--group excludes --from-time and --from-offset; use 'consumer-group reset' instead");
+    }
+    if (fromOffset != null && fromOffset < 0) {
+      throw newUsageError("--from-offset is " + fromOffset + ", but must not be negative");
     }
     if (count < 1) {
       throw newUsageError("--count is " + count + ", but must be positive");

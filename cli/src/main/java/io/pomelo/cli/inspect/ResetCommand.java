@@ -4,6 +4,7 @@ import io.pomelo.cli.common.ClientOptions;
 import io.pomelo.cli.common.Converters;
 import io.pomelo.cli.common.ForceOption;
 import io.pomelo.cli.common.OutputOption;
+import io.pomelo.cli.common.TimeConverter;
 import io.pomelo.client.ConsumerGroupAdmin;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ResetPlan;

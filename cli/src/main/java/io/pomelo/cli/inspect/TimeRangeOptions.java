@@ -1,5 +1,6 @@
 package io.pomelo.cli.inspect;
 
+import io.pomelo.cli.common.TimeConverter;
 import io.pomelo.client.MessageQuery;
 import picocli.CommandLine.Option;
 

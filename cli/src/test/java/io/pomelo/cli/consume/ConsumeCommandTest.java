@@ -42,6 +42,21 @@ class ConsumeCommandTest extends ClusterTestBase {
   }
 
   @Test
+  void readerStartsAtAnOffsetOrATime() {
+    createTopicWithMessages("positioned", 7);
+
+    assertThat(consumeOffsets("positioned --from-offset 5 --count 2")).containsExactly(5, 6);
+    assertThat(consumeOffsets("positioned --from-time -1h --count 2")).containsExactly(0, 1);
+    assertThat(runConsume("positioned --from-time +1h --idle-timeout 500ms"))
+        .isEqualTo(new CommandResult(0, "", ""));
+    for (String options : List.of("1 --group g", "1 --latest", "1 --from-time now", "-1")) {
+      assertThat(runConsume("positioned --from-offset " + options).exitCode())
+          .as(options)
+          .isEqualTo(2);
+    }
+  }
+
+  @Test
   void controlCharactersAndBinaryBodiesStayOnOneLine() {
     createTopicWithMessages("text", 0);
     SendResult sent =

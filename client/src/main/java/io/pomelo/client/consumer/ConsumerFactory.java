@@ -2,6 +2,7 @@ package io.pomelo.client.consumer;
 
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.ReadPosition;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.client.consumer.options.ApplicationHandler;
@@ -9,6 +10,8 @@ import io.pomelo.client.consumer.options.ConsumerOptions;
 import io.pomelo.client.consumer.options.MessageSelector;
 import io.pomelo.client.consumer.options.Ordering;
 import io.pomelo.client.consumer.options.PollDemand;
+import io.pomelo.client.consumer.options.PositionResolver;
+import io.pomelo.client.consumer.options.RangeOffset;
 import io.pomelo.client.consumer.options.SubscribedTopic;
 import io.pomelo.client.consumer.pool.HandlerPool;
 import io.pomelo.client.consumer.retry.FailureTopics;
@@ -22,21 +25,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the consumers and readers of one client. Thread-safe. */
 public final class ConsumerFactory {
   private final ClusterClient cluster;
+  private final PositionResolver resolver;
   private final boolean isInNode;
 
   /** Owned by the event loop. Consumers share connections, so they share the stream id space. */
   private int lastStreamId;
 
-  public ConsumerFactory(ClusterClient cluster) {
-    this(cluster, false);
-  }
-
   /** {@code isInNode} gives the members the shorter lease of those that a node runs. */
-  public ConsumerFactory(ClusterClient cluster, boolean isInNode) {
+  public ConsumerFactory(ClusterClient cluster, PositionResolver resolver, boolean isInNode) {
+    this.resolver = resolver;
     this.cluster = cluster;
     this.isInNode = isInNode;
   }
@@ -67,7 +69,17 @@ public final class ConsumerFactory {
     return HandlerPool.isHandlerThread(cluster.getRuntime());
   }
 
-  CompletableFuture<Consumer> startConsumer(ConsumerOptions options, ApplicationHandler handler) {
+  CompletableFuture<Consumer> startConsumer(
+      ConsumerOptions options, @Nullable ReadPosition position, ApplicationHandler handler) {
+    return position == null
+        ? startAtOffsets(options, List.of(), handler)
+        : resolver
+            .resolvePosition(options.selectorsByTopic().keySet(), position)
+            .thenCompose(offsets -> startAtOffsets(options, offsets, handler));
+  }
+
+  private CompletableFuture<Consumer> startAtOffsets(
+      ConsumerOptions options, List<RangeOffset> offsets, ApplicationHandler handler) {
     return loadApplicationTopics(options)
         .thenCompose(topics -> createRetryTopic(options).thenApply(created -> topics))
         .thenCompose(
@@ -79,10 +91,11 @@ public final class ConsumerFactory {
                                 options,
                                 topics,
                                 handler,
+                                resolver,
                                 createMemberId(),
                                 () -> ++lastStreamId,
                                 callback)
-                            .startPolling()));
+                            .startPolling(offsets)));
   }
 
   private CompletableFuture<List<SubscribedTopic>> loadApplicationTopics(ConsumerOptions options) {

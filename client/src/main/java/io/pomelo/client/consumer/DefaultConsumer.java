@@ -1,20 +1,25 @@
 package io.pomelo.client.consumer;
 
 import io.pomelo.client.Consumer;
+import io.pomelo.client.ReadPosition;
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.RequestException;
 import io.pomelo.client.cluster.ResourceRegistry;
 import io.pomelo.client.consumer.context.ConsumerContext;
+import io.pomelo.client.consumer.context.StartOffsets;
 import io.pomelo.client.consumer.context.StartTime;
 import io.pomelo.client.consumer.membership.GroupMember;
 import io.pomelo.client.consumer.options.ApplicationHandler;
 import io.pomelo.client.consumer.options.ConsumerOptions;
 import io.pomelo.client.consumer.options.Deadline;
+import io.pomelo.client.consumer.options.PositionResolver;
+import io.pomelo.client.consumer.options.RangeOffset;
 import io.pomelo.client.consumer.options.SubscribedTopic;
 import io.pomelo.client.consumer.pool.HandlerPool;
 import io.pomelo.client.consumer.queue.StoppingAssignments;
 import io.pomelo.client.consumer.reader.QueueReader;
+import io.pomelo.client.consumer.reader.ReaderSeeks;
 import io.pomelo.client.consumer.retry.FailureHandler;
 import io.pomelo.client.consumer.source.MessageSource;
 import io.pomelo.client.consumer.source.SourceSet;
@@ -60,6 +65,8 @@ final class DefaultConsumer implements Consumer {
   private final Callback<Consumer> startCallback;
   private final CompletableFuture<Void> termination;
   private final StartTime startTime;
+  private final StartOffsets startOffsets = new StartOffsets();
+  private final ReaderSeeks seeks;
   private final Deadline partialStart;
   private final Deadline joinSpreadEnd;
   private final Deadline startDeadline;
@@ -79,6 +86,7 @@ final class DefaultConsumer implements Consumer {
       ConsumerOptions options,
       List<SubscribedTopic> topics,
       ApplicationHandler handler,
+      PositionResolver resolver,
       long memberId,
       IntSupplier streamIds,
       Callback<Consumer> startCallback) {
@@ -104,6 +112,7 @@ final class DefaultConsumer implements Consumer {
             options,
             memberId,
             startTime,
+            startOffsets,
             streamIds,
             handlerPool,
             failureHandler,
@@ -112,10 +121,12 @@ final class DefaultConsumer implements Consumer {
     this.sourceSet =
         new SourceSet(context, topics, options.isReader() ? QueueReader::new : GroupMember::new);
     sourceSet.openSources();
+    seeks = new ReaderSeeks(context, sourceSet, resolver);
   }
 
   /** Call this on the event loop. A failed start is reported only after the consumer has closed. */
-  void startPolling() {
+  void startPolling(List<RangeOffset> offsets) {
+    startOffsets.addOffsets(offsets);
     cluster.getConsumers().addResource(registration);
     partialStart.setAfter(PARTIAL_START_DELAY);
     startDeadline.setAfter(cluster.getRequestTimeout());
@@ -127,6 +138,32 @@ final class DefaultConsumer implements Consumer {
     return sourceSet.listSources().stream()
         .mapToInt(source -> source.getQueues().getQueueCount())
         .sum();
+  }
+
+  @Override
+  public void seek(ReadPosition position) {
+    if (HandlerPool.isHandlerThread(runtime)) {
+      throw new IllegalStateException("seek() waits for the running handlers; use seekAsync()");
+    }
+    ClientFuture.runBlocking(runtime, () -> seekAsync(position));
+  }
+
+  @Override
+  public CompletableFuture<Void> seekAsync(ReadPosition position) {
+    CompletableFuture<Void> result = new ClientFuture<>(runtime);
+    if (!options.isReader()) {
+      result.completeExceptionally(
+          new PomeloException(
+              ErrorCode.INVALID_ARGUMENT,
+              "seek() needs a reader; reset consumer group '"
+                  + options.consumerGroup()
+                  + "' instead"));
+    } else if (termination.isDone()) {
+      result.completeExceptionally(ReaderSeeks.newClosedException());
+    } else {
+      runtime.execute(() -> seeks.addSeek(position, result));
+    }
+    return result;
   }
 
   @Override
@@ -177,7 +214,7 @@ final class DefaultConsumer implements Consumer {
       closing = true;
       closeDeadline.setAfter(options.closeTimeout());
       hungCallDeadline.setAfter(HUNG_CALL_CLOSE_TIMEOUT);
-
+      seeks.close();
       sourceSet.beginClose();
     }
   }
@@ -200,6 +237,7 @@ final class DefaultConsumer implements Consumer {
   private void pollComponents() {
     handlerPool.poll();
     sourceSet.followLayouts();
+    seeks.poll();
     Collection<MessageSource> sources = sourceSet.listSources();
     sourceSet.pollSources();
     if (closing) {

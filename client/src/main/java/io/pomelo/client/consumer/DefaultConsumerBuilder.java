@@ -4,6 +4,7 @@ import io.pomelo.client.BatchHandler;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.MessageHandler;
+import io.pomelo.client.ReadPosition;
 import io.pomelo.client.consumer.options.ApplicationHandler;
 import io.pomelo.client.consumer.options.ConsumerOptions;
 import io.pomelo.client.consumer.options.MessageSelector;
@@ -46,6 +47,7 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
   private final Map<String, MessageSelector> selectorsByTopic = new TreeMap<>();
   private Ordering ordering = Ordering.BY_KEY;
   private StartPosition startPosition = StartPosition.EARLIEST;
+  private @Nullable ReadPosition readPosition;
   private boolean readFromLeader;
   private int concurrency = 256;
   private Executor executor;
@@ -113,6 +115,17 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
   @Override
   public ConsumerBuilder startAtLatest() {
     startPosition = StartPosition.LATEST;
+    return this;
+  }
+
+  @Override
+  public ConsumerBuilder startAt(ReadPosition position) {
+    if (!consumerGroup.isEmpty()) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "startAt() needs a reader; reset consumer group '" + consumerGroup + "' instead");
+    }
+    readPosition = Objects.requireNonNull(position, "position");
     return this;
   }
 
@@ -232,6 +245,7 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
             createRetryPolicy(),
             output,
             pollDemand),
+        readPosition,
         handler);
   }
 

@@ -4,6 +4,7 @@ import apache.rocketmq.v2.Code;
 import io.netty.buffer.Unpooled;
 import io.pomelo.client.Producer;
 import io.pomelo.client.consumer.ConsumerFactory;
+import io.pomelo.client.inspection.ClusterPositionResolver;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.connector.cluster.Gateway;
@@ -41,7 +42,10 @@ public final class TopicConsumers {
     environment =
         new ConsumerEnvironment(
             gateway,
-            new ConsumerFactory(gateway.getCluster(), /* isInNode= */ true),
+            new ConsumerFactory(
+                gateway.getCluster(),
+                new ClusterPositionResolver(gateway.getCluster()),
+                /* isInNode= */ true),
             new MemberBudget(bufferBytes),
             new BodyLoader(gateway.getRuntime(), bufferBytes),
             peers,

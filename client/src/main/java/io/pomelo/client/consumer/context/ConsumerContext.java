@@ -21,6 +21,7 @@ public record ConsumerContext(
     ConsumerOptions options,
     long memberId,
     StartTime startTime,
+    StartOffsets startOffsets,
     IntSupplier streamIds,
     HandlerPool handlerPool,
     FailureHandler failureHandler,

@@ -39,6 +39,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads all queues of some topics in one broker group without a consumer group. It polls the
@@ -287,11 +288,7 @@ public final class QueueReader implements MessageSource {
       if (!topic.hasQueue(queues.getGroupId(), description.queueId())) {
         return;
       }
-      boolean skipsExisting = context.options().startPosition() == StartPosition.LATEST;
-      Long offset = skipsExisting ? description.endOffset() : description.startOffset();
-      if (skipsExisting && context.startTime().hasReturned()) {
-        offset = lateStartOffsets.takeOffset(topic.metadata(), description.queueId());
-      }
+      Long offset = findStartOffset(topic, description);
       if (offset == null) {
         return;
       }
@@ -302,6 +299,24 @@ public final class QueueReader implements MessageSource {
         && endOffsetsByQueue.put(queue, description.endOffset()) == null) {
       unreadQueues.add(queue);
     }
+  }
+
+  /** Returns null until the offset is known. */
+  private @Nullable Long findStartOffset(SubscribedTopic topic, QueueDescription description) {
+    QueueMetadata queue =
+        Objects.requireNonNull(
+            topic.metadata().findQueue(queues.getGroupId(), description.queueId()));
+    Long offset = context.startOffsets().findOffset(topic.metadata().topicId(), queue.hashRange());
+    if (offset != null) {
+      return offset;
+    }
+    if (context.options().startPosition() != StartPosition.LATEST) {
+      return description.startOffset();
+    }
+    if (context.startTime().hasReturned()) {
+      return lateStartOffsets.takeOffset(topic.metadata(), description.queueId());
+    }
+    return description.endOffset();
   }
 
   private OwnedQueue addQueue(SubscribedTopic topic, int queueId, long offset) {

@@ -1,4 +1,4 @@
-package io.pomelo.cli.inspect;
+package io.pomelo.cli.common;
 
 import io.pomelo.protocol.Units;
 import java.time.DateTimeException;
@@ -7,15 +7,15 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Converts a point in time to epoch milliseconds. It guesses neither a time zone nor a unit. */
-final class TimeConverter implements ITypeConverter<Long> {
-  static final String FORMS = "now, -10m, +2h, 2027-01-08T07:00:00Z or epoch milliseconds";
+public final class TimeConverter implements ITypeConverter<Long> {
+  public static final String FORMS = "now, -10m, +2h, 2027-01-08T07:00:00Z or epoch milliseconds";
 
   @Override
   public Long convert(String argument) {
     return parseTimeMs(argument, System.currentTimeMillis());
   }
 
-  static long parseTimeMs(String argument, long nowMs) {
+  public static long parseTimeMs(String argument, long nowMs) {
     String text = argument.strip();
     try {
       if (text.equalsIgnoreCase("now")) {

@@ -1,4 +1,4 @@
-package io.pomelo.cli.inspect;
+package io.pomelo.cli.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
