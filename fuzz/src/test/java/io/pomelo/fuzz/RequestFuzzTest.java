@@ -12,6 +12,7 @@ import io.pomelo.protocol.consumer.BeginLeaveRequest;
 import io.pomelo.protocol.consumer.CloseStreamRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
+import io.pomelo.protocol.consumer.CommitSource;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.ExchangeFiltersRequest;
 import io.pomelo.protocol.consumer.FetchRequest;
@@ -24,6 +25,8 @@ import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.OpenStreamRequest;
 import io.pomelo.protocol.consumer.QueueCommit;
 import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.consumer.ResolvePullRequest;
+import io.pomelo.protocol.consumer.StaleOffsets;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.StreamQueue;
 import io.pomelo.protocol.consumer.UpdateKeyLeasesRequest;
@@ -133,6 +136,17 @@ class RequestFuzzTest {
             FrameType.LOCK_QUEUES, new LockQueuesRequest("audit", 0, 1, 2, true, List.of(0))),
         createStep(RequestScript.APPLY_COMMANDS),
         createStep(FrameType.GET_OFFSETS, new GetOffsetsRequest("audit", 0, 0)),
+        createStep(
+            FrameType.RESOLVE_PULL,
+            new ResolvePullRequest(
+                "audit",
+                0,
+                0,
+                new CommitSource(1, 1, 3),
+                ResolvePullRequest.ConsumerKind.LITE_PULL,
+                0,
+                new ResolvePullRequest.History(
+                    ResolvePullRequest.OffsetSource.SEEK, 1, StaleOffsets.between(1, 2), true))),
         createStep(
             FrameType.EXCHANGE_FILTERS,
             new ExchangeFiltersRequest(

@@ -145,6 +145,9 @@ public final class CommandType {
   /** The body is the i64 position through which unacknowledged half messages are rolled back. */
   public static final int EXPIRE_HALF_MESSAGES = 102;
 
+  /** The body is a ResolvePullRequest. */
+  public static final int RESOLVE_PULL = 103;
+
   /** The body is an ExchangeFiltersRequest. */
   public static final int CHANGE_FILTERS = 242;
 

@@ -28,6 +28,7 @@ public final class SubscriptionMover implements MoveParticipant, BrokerComponent
           FrameType.UPDATE_KEY_LEASES,
           FrameType.LOCK_QUEUES,
           FrameType.COMMIT_OFFSETS,
+          FrameType.RESOLVE_PULL,
           FrameType.CHANGE_PROGRESS,
           FrameType.RUN_PROGRESS_STEP,
           FrameType.RESET_QUEUE,

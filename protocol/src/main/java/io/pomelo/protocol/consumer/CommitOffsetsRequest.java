@@ -56,6 +56,15 @@ public record CommitOffsetsRequest(
       return confirmsReset && !allowsRewind;
     }
 
+    public boolean isFromTool() {
+      return allowsRewind && holderId == NO_HOLDER;
+    }
+
+    /** Returns whether this may be the first commit after a reset to {@code watermark}. */
+    public boolean followsReset(long watermark) {
+      return confirmsReset ? offset == watermark : isFromTool();
+    }
+
     static OffsetCommit decode(ByteBuf source) {
       return new OffsetCommit(
           Wire.readVarInt(source),

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param isLocked whether the queue has a lock that has not expired
  * @param hashRange the range to which the other fields apply; null below format version 4
  * @param ancestry encoded only with {@code hashRange}
+ * @param appliedPosition the leader's position in its log; encoded only with {@code hashRange}
  */
 public record GetOffsetsResponse(
     QueueDescription offsets,
@@ -34,13 +35,15 @@ public record GetOffsetsResponse(
     QueueProgress progress,
     boolean isLocked,
     @Nullable HashRange hashRange,
-    QueueAncestry ancestry)
+    QueueAncestry ancestry,
+    long appliedPosition)
     implements Encodable {
   /** Further below a base, an offset may belong to a lost history that had a restore of its own. */
   private static final long MAX_GAP_SIZE = 10_000_000;
 
   public GetOffsetsResponse {
     ancestry = hashRange == null ? QueueAncestry.NONE : ancestry;
+    appliedPosition = hashRange == null ? 0 : appliedPosition;
   }
 
   public static GetOffsetsResponse decode(ByteBuf source) {
@@ -55,7 +58,8 @@ public record GetOffsetsResponse(
         source.isReadable() ? QueueProgress.decode(source) : new QueueProgress(0, List.of()),
         source.isReadable() && source.readBoolean(),
         source.isReadable() ? HashRange.decode(source) : null,
-        source.isReadable() ? QueueAncestry.decode(source) : QueueAncestry.NONE);
+        source.isReadable() ? QueueAncestry.decode(source) : QueueAncestry.NONE,
+        source.isReadable() ? source.readLong() : 0);
   }
 
   public long getOffsetBase() {
@@ -98,6 +102,7 @@ public record GetOffsetsResponse(
     if (hashRange != null) {
       hashRange.encode(target);
       ancestry.encode(target);
+      target.writeLong(appliedPosition);
     }
   }
 }

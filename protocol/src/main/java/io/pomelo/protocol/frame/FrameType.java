@@ -75,6 +75,8 @@ public enum FrameType {
   FIND_HISTORY_OFFSET(54, Target.BROKER),
   LIST_NEEDED_HISTORY(55, Target.BROKER),
 
+  RESOLVE_PULL(56, Target.BROKER),
+
   CANCEL_TIMERS(64, Target.BROKER),
   COUNT_TIMERS(65, Target.BROKER),
 

@@ -1209,9 +1209,7 @@ class OffsetSequenceTest extends Scenario {
     assertThat(pullLiteBodies(0)).hasSize(5);
   }
 
-  /** The node learns of a native reset only when the leader refuses one of the client's commits. */
   @Test
-  @ExpectedFailure(bug = "remoting-earlier-reset-undoes-seek", message = "offset after the seek")
   void litePullConsumerKeepsASeekThatFollowsAnUnnoticedReset() throws Exception {
     startLitePullConsumer();
     var groups = openNativeClient().newAdminClient().getConsumerGroups();
@@ -1251,11 +1249,7 @@ class OffsetSequenceTest extends Scenario {
     assertThat(seekTo(2)).as("messages after a seek").containsExactly("blocked", "last");
   }
 
-  /** A commit replaces the acknowledged ranges above it. */
   @Test
-  @ExpectedFailure(
-      bug = "remoting-dead-letter-add-leaves-queue-blocked",
-      message = "messages after the second restart")
   void consumerThatRestartsTwiceSkipsADeadLetterAboveItsOffset() throws Exception {
     addDeadLetterAboveOffset();
     for (int offset = 0; offset < 2; offset++) {
@@ -1267,6 +1261,104 @@ class OffsetSequenceTest extends Scenario {
           .doesNotContain("blocked");
       commitOffset(1);
     }
+  }
+
+  @Test
+  void pushConsumerOmitsAcknowledgedRangesAfterACommitAndAtAnotherNode() throws Exception {
+    acknowledgeAllButFailingMessages();
+    sendHeartbeat(PUSH, CLUSTERING);
+    assertThat(queryOffset(consumer)).isEqualTo("0");
+    commitOffset(1);
+
+    moveToNode(1, PUSH);
+
+    assertThat(pullBodies(1)).containsExactly("failing-2");
+  }
+
+  @Test
+  void litePullConsumerOmitsAcknowledgedRangesUntilItSeeks() throws Exception {
+    acknowledgeAllButFailingMessages();
+    sendHeartbeat(LITE_PULL, CLUSTERING);
+    assertThat(queryOffset(consumer)).isEqualTo("0");
+    assertThat(pullLiteBodies(0)).containsExactly("failing-1", "failing-2");
+
+    assertThat(seekTo(0)).containsExactly("failing-1", "created", "failing-2", "paid");
+
+    // The replay has reached only the key's first message.
+    commitOffset(2);
+    moveToNode(1, PUSH);
+    assertThat(queryOffset(consumer)).isEqualTo("2");
+    assertThat(pullBodies(2)).as("messages of the successor").containsExactly("failing-2", "paid");
+  }
+
+  @Test
+  void seekToTheGroupsOffsetOmitsNothingAfterADeadLetter() throws Exception {
+    addDeadLetterAboveOffset();
+    moveToNode(1, LITE_PULL);
+    assertThat(queryOffset(consumer)).isEqualTo("0");
+
+    assertThat(seekTo(0)).containsExactly("first", "second", "blocked", "last");
+  }
+
+  @Test
+  void repeatedCommitBelowADeadLetterDoesNotBringItBack() throws Exception {
+    addDeadLetterAboveOffset();
+    moveToNode(1, LITE_PULL);
+    assertThat(queryOffset(consumer)).isEqualTo("0");
+
+    commitOffset(2);
+    commitOffset(2);
+
+    assertThat(queryOffset(tool)).isEqualTo("3");
+  }
+
+  @Test
+  void litePullConsumerFollowsAResetAcrossNodes() throws Exception {
+    startLitePullConsumer();
+    resetToEarliest();
+    assertMovedToStart(5);
+    moveToNode(1, LITE_PULL);
+    assertThat(pullLiteBodies(0)).startsWith("body-0");
+    moveToNode(2, LITE_PULL);
+
+    commitOffset(4);
+    assertThat(queryOffset(tool)).as("offset after a prefetched message").isEqualTo("0");
+    commitOffset(1);
+    assertThat(queryOffset(tool)).as("offset after a replayed message").isEqualTo("1");
+  }
+
+  @Test
+  void deadLetterIsOmittedAfterASplitAndAMove() throws Exception {
+    PomeloClient client = openNativeClient();
+    AdminClient admin = client.newAdminClient();
+    String movedTopic = createName("moved");
+    RawClient home = createOneQueueTopic(admin, movedTopic);
+    Producer nativeProducer = addResource(client.newProducer());
+    Message.Builder message = Message.builder(movedTopic).key(createKey(15));
+    nativeProducer.send(message.body("first").build());
+    String blockedId = nativeProducer.send(message.body("blocked").build()).getMessageId();
+    Map<String, Object> fields = new HashMap<>(Map.of("consumerGroup", group, "topic", movedTopic));
+    fields.putAll(Map.of("queueId", 0, "commitOffset", 0));
+    assertSuccess(home.invokeRequest(RequestCode.UPDATE_CONSUMER_OFFSET, fields, ""));
+    admin.getDeadLetters().addDeadLetter(group, blockedId);
+
+    // With a queue for each broker group, half of the topic moves.
+    admin.getGrowth().raiseQueueCount(movedTopic, TestCluster.GROUP_COUNT);
+    awaitAssertion(
+        () -> assertThat(admin.describeCluster().getTopic(movedTopic).listGroupIds()).hasSize(2));
+
+    // This pull drops the acknowledged ranges, so only the operator's skips can omit a message.
+    fields.putAll(
+        Map.of(
+            "queueId", 1,
+            "queueOffset", 0,
+            "maxMsgNums", 32,
+            "subscription", "*",
+            "sysFlag", PullSysFlag.buildSysFlag(false, false, true, false)));
+    RemotingCommand response =
+        assertSuccess(home.invokeRequest(RequestCode.PULL_MESSAGE, fields, ""));
+    assertThat(decodeBodies(response)).containsExactly("first");
+    assertThat(response.getExtFields()).containsEntry("nextBeginOffset", "2");
   }
 
   @ParameterizedTest
@@ -1378,6 +1470,40 @@ class OffsetSequenceTest extends Scenario {
     assertThat(queryOffset(consumer)).isEqualTo("0");
     assertThat(pullLiteBodies(0)).hasSize(5);
     commitOffset(3);
+  }
+
+  /** Leaves offsets 0 and 2 unacknowledged, and 1 and 3 acknowledged. */
+  private void acknowledgeAllButFailingMessages() {
+    PomeloClient client = openNativeClient();
+    Producer nativeProducer = addResource(client.newProducer());
+    Message.Builder failing = Message.builder(topic).key(createKeyOfFirstQueue());
+    Message.Builder order = Message.builder(topic).key(createKeyOfFirstQueue());
+    nativeProducer.send(failing.body("failing-1").build());
+    nativeProducer.send(order.body("created").build());
+    nativeProducer.send(failing.body("failing-2").build());
+    nativeProducer.send(order.body("paid").build());
+    try (var _ =
+        client
+            .newConsumer(group)
+            .topics(topic)
+            .start(
+                message -> {
+                  if (message.getBodyAsString().startsWith("failing")) {
+                    throw new IllegalStateException("scripted failure");
+                  }
+                })) {
+      awaitAssertion(
+          () ->
+              assertThat(client.newAdminClient().getConsumerGroups().listSubscriptions(group))
+                  .anyMatch(subscription -> subscription.lag() == 2));
+    }
+  }
+
+  /** Replaces the consumer's connection with one to {@code nodeId}. */
+  private void moveToNode(int nodeId, String consumeType) throws Exception {
+    consumer.close();
+    consumer = addResource(new RawClient(nodeId));
+    sendHeartbeat(consumeType, CLUSTERING);
   }
 
   private List<String> seekTo(long offset) throws Exception {

@@ -2,6 +2,7 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.consumer.StaleOffsets;
 import io.pomelo.rocketmq.session.ClientSession;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,7 +22,13 @@ final class ClientOffsets {
   /** The client has read {@code offset}. It may be a monitor, so only its use confirms a reset. */
   record Queried(long offset, boolean requiresConfirmation) implements State {}
 
-  /** The queue was reset. The client's commits predate that, and are ignored. */
+  /** The leader may refuse the client's commits. It decides at the client's next pull. */
+  record Refused(long noticedNanos) implements State {}
+
+  /**
+   * This node moves the client, as it does a broadcast consumer or one with an offset of an earlier
+   * epoch. The client's commits predate that, and are ignored.
+   */
   record Reset(long offset, boolean isAnnounced, long noticedNanos) implements State {
     Reset toAnnounced() {
       return new Reset(offset, true, noticedNanos);
@@ -30,13 +37,11 @@ final class ClientOffsets {
 
   /**
    * A pull consumer has followed a reset with the request {@code sequence}. It has kept its buffer,
-   * so its commits from {@code firstStaleOffset} to {@code lastStaleOffset} may predate the reset.
+   * so its commits of {@code staleOffsets} may predate the reset.
+   *
+   * @param isLogged whether the leader has {@code staleOffsets} too
    */
-  record Replaying(long firstStaleOffset, long lastStaleOffset, int sequence) implements State {
-    boolean isStale(long offset) {
-      return offset >= firstStaleOffset && offset <= lastStaleOffset;
-    }
-  }
+  record Replaying(StaleOffsets staleOffsets, int sequence, boolean isLogged) implements State {}
 
   static final int MAX_STATES_PER_CONNECTION = 1 << 18;
 

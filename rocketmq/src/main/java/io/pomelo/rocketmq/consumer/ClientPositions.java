@@ -1,7 +1,7 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.connector.cluster.LocalQueue;
-import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.consumer.StaleOffsets;
 import io.pomelo.rocketmq.session.ClientSession;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,9 +26,21 @@ final class ClientPositions {
     /** The client's last commit, or else its start. */
     long reportedOffset = -1;
 
+    /** The lowest offset that was served below {@link #reportedOffset} since that changed. */
+    long rewoundOffset = -1;
+
+    /** The answer to an offset query since the last pull. */
+    long queriedOffset = -1;
+
+    final ReadCursor cursor = new ReadCursor();
+
+    /** For requests without a group: the broker group that has answered the last range query. */
+    int rangeQueryGroupId = -1;
+
+    /** The log position of that answer. */
+    long rangeQueryPosition;
+
     boolean hasQueried;
-    boolean hasUnconfirmedSeek;
-    boolean beginsWithSeek;
     boolean isPushConsumer;
 
     /** The queue's end in the last response to a lite pull. */
@@ -49,15 +61,6 @@ final class ClientPositions {
     /** Whether another holder of the lock may have committed more than this client has handled. */
     boolean isResuming;
 
-    /** The progress at the last offset query, until the pulls have passed its ranges. */
-    @Nullable QueueProgress queriedProgress;
-
-    /** Whether a pull consumer has followed a reset without a query of the queue's progress. */
-    boolean awaitsProgress;
-
-    /** Whether the last move follows a refused commit, whose cause may be a dead letter. */
-    boolean isMovedByRefusal;
-
     /** The offset of a lite-pull consumer's last seek. */
     long seekOffset = -1;
 
@@ -72,6 +75,14 @@ final class ClientPositions {
 
     /** Null before the first pull. */
     @Nullable ServedOffsets served;
+
+    /** Returns what a pull consumer may still commit if it is moved at {@code pullOffset}. */
+    StaleOffsets findStaleOffsets(long pullOffset) {
+      StaleOffsets stale = StaleOffsets.between(reportedOffset, pullOffset);
+      return rewoundOffset < 0
+          ? stale
+          : stale.spanWith(StaleOffsets.between(rewoundOffset, rewoundOffset));
+    }
 
     boolean isUnused() {
       return !hasQueried && requestedOffset < 0 && reportedOffset < 0;

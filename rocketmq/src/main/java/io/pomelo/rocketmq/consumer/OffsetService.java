@@ -141,29 +141,25 @@ final class OffsetService {
             || members.isEmpty()
             || members.stream().anyMatch(member -> member.getConsumer(group).isClustering());
     if (!storesOffsets) {
-      moveMembers(group, offsets);
-      announceReset(group, offsets.keySet());
+      announceReset(group, offsets);
       return CompletableFuture.allOf();
     }
     UnconvertedQueues.checkNone(plan.topic(), "a reset");
-    moveMembers(group, offsets);
-    CompletableFuture<?> reset =
-        committer.runBetweenCommits(group, () -> storeReset(plan, offsets.keySet()));
     // A member that follows the reset locks its queues again, which must find them reset.
-    var _ =
-        tracker.withholdResets(group, reset).thenRun(() -> announceReset(group, offsets.keySet()));
-    return reset;
+    return committer
+        .runBetweenCommits(group, () -> storeReset(plan, offsets.keySet()))
+        .thenRun(() -> announceReset(group, offsets));
   }
 
-  private void moveMembers(String group, Map<LocalQueue, Long> offsets) {
-    for (ClientSession member : sessions.listConsumers(group)) {
-      offsets.forEach((queue, offset) -> tracker.moveClient(member, group, queue, offset));
-    }
-  }
-
-  private void announceReset(String group, Set<LocalQueue> queues) {
+  private void announceReset(String group, Map<LocalQueue, Long> offsets) {
+    Set<LocalQueue> queues = offsets.keySet();
     for (ClientSession member : sessions.listConsumers(group)) {
       ConsumerData consumer = member.getConsumer(group);
+      if (consumer.isClustering()) {
+        queues.forEach(queue -> tracker.markRefused(member, group, queue));
+      } else {
+        offsets.forEach((queue, offset) -> tracker.moveClient(member, group, queue, offset));
+      }
       if (!consumer.isClustering() && consumer.isPushConsumer()) {
         gateway
             .getRuntime()
@@ -265,10 +261,7 @@ final class OffsetService {
     boolean requiresConfirmation = state.isReset() || state.requiresConfirmation();
     ConsumerData consumer = origin.session().findConsumer(origin.group());
     boolean isPushConsumer = consumer != null && consumer.isPushConsumer();
-    // A pull consumer's seek to the watermark looks like the pull that continues this query.
-    if (isPushConsumer || state.requiresConfirmation()) {
-      tracker.recordProgress(origin, state.progress());
-    }
+    tracker.recordQueryResult(origin, watermark);
     // A push consumer may send its first pull to a follower.
     if (requiresConfirmation && isPushConsumer) {
       committer.addStart(origin, watermark);
@@ -434,16 +427,23 @@ final class OffsetService {
     return gateway
         .applyToQueue(
             request.getQueue(),
-            (queue, base) -> {
-              tracker.recordRangeQuery(session, queue);
-              return gateway
-                  .readOffsets(queue)
-                  .thenCombine(
-                      selectMinOffsetBase(request, session, base),
-                      (offsets, selectedBase) -> selectedBase + offsets.startOffset());
-            },
+            (queue, base) ->
+                readMinOffset(session, queue)
+                    .thenCombine(selectMinOffsetBase(request, session, base), Long::sum),
             0L)
         .thenApply(OffsetService::createResponse);
+  }
+
+  private CompletableFuture<Long> readMinOffset(ClientSession session, LocalQueue queue) {
+    return gateway
+        .readOffsets(queue, "")
+        .thenApply(
+            state -> {
+              boolean hasMoved =
+                  gateway.getQueues().updateQueue(queue).getGroupId() != queue.getGroupId();
+              tracker.recordRangeQuery(session, queue, hasMoved ? 0 : state.appliedPosition());
+              return state.offsets().startOffset();
+            });
   }
 
   /**

@@ -5,9 +5,9 @@ import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
-import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Queried;
+import io.pomelo.rocketmq.consumer.ClientOffsets.Refused;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Replaying;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Reset;
 import io.pomelo.rocketmq.consumer.ClientOffsets.State;
@@ -28,8 +28,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which of a client's offsets are committed, and moves a client whose offset does not
- * derive from the queue's present progress.
+ * Records each connection's requests, passes its offsets to the leader, and moves the clients that
+ * the leader does not know. {@link PullResolver} asks the leader about the others.
  */
 final class OffsetTracker {
   /** The holder id of a consumer that commits before its connection's first heartbeat. */
@@ -63,9 +63,6 @@ final class OffsetTracker {
   /** The time in which a client receives a reset request, and discards its buffer. */
   private static final long BUFFER_DISCARD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** A consumer that seeks to one offset this often in a row is retrying a failed message. */
-  private static final int LOOP_SEEK_COUNT = 3;
-
   private record ResetRecipient(ClientSession session, String group, String topic) {}
 
   private final Gateway gateway;
@@ -74,7 +71,6 @@ final class OffsetTracker {
   private final OffsetCommitter committer;
   private final Consumer<LocalQueue> resetListener;
   private final Consumer<String> rebalancer;
-  private final Map<String, Integer> runningResetCountsByGroup = new HashMap<>();
   private final Map<ResetRecipient, Map<MessageQueue, Long>> unsentResets = new HashMap<>();
 
   /**
@@ -110,120 +106,37 @@ final class OffsetTracker {
     Position position = getPosition(origin);
     position.stableId = origin.queue().getStableId();
     position.reportedOffset = -1;
+    position.rewoundOffset = -1;
     position.hasQueried = true;
     position.isResuming = false;
-    position.queriedProgress = null;
+    position.cursor.clearAnswer();
+  }
+
+  void recordQueryResult(Origin origin, long offset) {
+    getPosition(origin).queriedOffset = offset;
   }
 
   /**
-   * Makes the next pulls omit what is acknowledged above the queried offset. A replay of those
-   * messages could end before the key's later ones.
+   * Notes a query for the queue's lowest offset, with which a client validates each seek. {@code
+   * logPosition} is that of the answer in the broker group of {@code queue}.
    */
-  void recordProgress(Origin origin, QueueProgress progress) {
-    getPosition(origin).queriedProgress = progress.ranges().isEmpty() ? null : progress;
-  }
-
-  /**
-   * Like {@link #recordProgress}, for the pull with which a pull consumer follows a reset. Returns
-   * null for any other pull. It must follow {@link #recordPull}.
-   */
-  @Nullable CompletableFuture<Void> loadProgress(Pull pull) {
-    Position position = getPosition(pull);
-    if (!position.awaitsProgress) {
-      return null;
-    }
-    return gateway
-        .readOffsets(pull.getQueue(), pull.getGroup())
-        .thenAccept(
-            state -> {
-              QueueProgress progress = state.progress();
-              if (position.awaitsProgress
-                  && !progress.ranges().isEmpty()
-                  && progress.watermark() == pull.getOffset()) {
-                position.queriedProgress = progress;
-                pull.skipAcknowledged(progress);
-              }
-              position.awaitsProgress = false;
-            });
-  }
-
-  /** What is known of skipped messages holds only while each pull continues the previous one. */
-  private static void continueSkipping(Pull pull, Position position) {
-    boolean isContinuation =
-        position.belongsTo(pull.getQueue()) && pull.getOffset() == position.nextOffset;
-    if (!isContinuation) {
-      position.skippedFromOffset = -1;
-    }
-    QueueProgress progress = position.queriedProgress;
-    if (progress != null
-        && pull.getOffset() < progress.getEndOffset()
-        && (isContinuation
-            || (position.belongsTo(pull.getQueue()) && pull.getOffset() == progress.watermark()))) {
-      pull.skipAcknowledged(progress);
-    } else {
-      position.queriedProgress = null;
-    }
-  }
-
-  /** Notes a query for the queue's lowest offset, with which a client validates each seek. */
-  void recordRangeQuery(ClientSession session, LocalQueue queue) {
-    Position position = positions.getPosition(session, NO_GROUP, queue);
+  void recordRangeQuery(ClientSession session, LocalQueue queue, long logPosition) {
+    Position position = getRangeQueries(session, queue);
     position.stableId = queue.getStableId();
     position.requestedNanos = OptionalLong.of(gateway.getMonotonicNanos());
     position.hasQueried = true;
+    position.rangeQueryGroupId = queue.getGroupId();
+    position.rangeQueryPosition = logPosition;
   }
 
   /** Returns whether the connection may have sent a seek in {@code queue}. */
   boolean hasQueriedRange(ClientSession session, LocalQueue queue) {
-    Position position = positions.getPosition(session, NO_GROUP, queue);
+    Position position = getRangeQueries(session, queue);
     return position.hasQueried && position.belongsTo(queue);
   }
 
-  /**
-   * Records the start of a pull consumer that begins with a seek, or at an offset of its own,
-   * instead of an offset query, so that no earlier reset moves it. Returns null for any other pull.
-   * It must precede {@link #recordPull}.
-   */
-  @Nullable CompletableFuture<Void> confirmSeek(Pull pull, int sequence) {
-    Origin origin = new Origin(pull.getSession(), pull.getGroup(), pull.getQueue(), sequence);
-    Position position = getPosition(origin);
-    if (!position.hasQueried && position.requestedOffset < 0 && !pull.isFromPushConsumer()) {
-      position.beginsWithSeek =
-          position.isUnused() && hasQueriedRange(origin.session(), origin.queue());
-      position.hasUnconfirmedSeek = true;
-    }
-    if (!position.hasUnconfirmedSeek) {
-      return null;
-    }
-    long offset = pull.getOffset();
-    return gateway
-        .readOffsets(origin.queue(), origin.group())
-        .thenCompose(
-            state -> {
-              // Only a lite-pull consumer's range query is certain to be a seek, and
-              // even that may name an offset of the history that a restore has replaced.
-              boolean maySkip =
-                  offset > state.offsets().watermark()
-                      && (!pull.isLitePull()
-                          || (state.isReset() && state.restoreGeneration() != 0));
-              boolean isSeek = position.beginsWithSeek && !maySkip && findState(origin) == null;
-              // Once a reset has had its effect, a move to the group's offset would skip messages.
-              boolean isOwnOffset = !state.isReset() && offset < state.offsets().watermark();
-              if (!(isSeek || isOwnOffset) || !(state.isReset() || state.requiresConfirmation())) {
-                return CompletableFuture.allOf();
-              }
-              committer.addStart(origin, state.offsets().watermark());
-              return committer
-                  .flushCommits(origin.group())
-                  .thenAccept(
-                      _ -> {
-                        // The leader may have refused a report that preceded this pull.
-                        if (!isSeek) {
-                          clearState(origin);
-                        }
-                      });
-            })
-        .thenRun(() -> position.hasUnconfirmedSeek = false);
+  Position getRangeQueries(ClientSession session, LocalQueue queue) {
+    return positions.getPosition(session, NO_GROUP, queue);
   }
 
   /**
@@ -312,10 +225,12 @@ final class OffsetTracker {
   }
 
   /** Commits what a pull implies. {@code commitOffset} is negative if the pull carries none. */
-  void recordPull(Pull pull, long commitOffset, int sequence) {
-    Origin origin = new Origin(pull.getSession(), pull.getGroup(), pull.getQueue(), sequence);
+  void recordPull(Pull pull, Origin origin, long commitOffset) {
     Position position = getPosition(origin);
-    continueSkipping(pull, position);
+    // What is known of skipped messages holds only while each pull continues the previous one.
+    if (!position.belongsTo(pull.getQueue()) || pull.getOffset() != position.nextOffset) {
+      position.skippedFromOffset = -1;
+    }
     if (!position.belongsTo(pull.getQueue())) {
       clearState(origin);
       position.served = null;
@@ -327,10 +242,9 @@ final class OffsetTracker {
         moveClient(origin.session(), origin.group(), origin.queue(), 0);
       }
     }
-    boolean overridesReset = recordSeek(pull, position);
     switch (findState(origin)) {
       case Reset reset -> {
-        if (reset.isAnnounced() || overridesReset) {
+        if (reset.isAnnounced()) {
           followReset(origin, pull, reset, position);
         }
       }
@@ -340,13 +254,13 @@ final class OffsetTracker {
         committer.addStart(origin, pull.getOffset());
       }
       case Queried queried -> confirmQuery(origin, queried, pull.isFromPushConsumer());
+      case Refused _ -> clearState(origin);
       case null, default -> {}
     }
     if (pull.getOffset() == 0 && position.isUnused()) {
       markStarted(origin);
     }
     position.isPushConsumer = pull.isFromPushConsumer();
-    pauseReplay(origin, pull, position);
     position.requestedOffset = pull.getOffset();
     HashRange hashRange = pull.getQueue().metadata().hashRange();
     if (position.served == null) {
@@ -372,45 +286,16 @@ final class OffsetTracker {
   }
 
   /**
-   * Notes a lite-pull consumer's seek, and returns whether it overrides an earlier reset that the
-   * client has yet to learn of. The reset prevails if that skips no message, and it ends a loop. It
-   * also prevails if it may be a {@code dead-letter add}, which an operator cannot repeat.
-   */
-  private boolean recordSeek(Pull pull, Position position) {
-    if (!pull.isLitePull() || pull.getOffset() == position.nextOffset) {
-      return false;
-    }
-    OptionalLong rangeQueryNanos =
-        positions.getPosition(pull.getSession(), NO_GROUP, pull.getQueue()).requestedNanos;
-    if (rangeQueryNanos.isEmpty()) {
-      return false;
-    }
-    long seekNanos = rangeQueryNanos.getAsLong();
-    if (seekNanos - position.requestedNanos.orElse(seekNanos) < 0) {
-      return false;
-    }
-    position.seekCount =
-        pull.getOffset() == position.seekOffset
-            ? Math.min(position.seekCount + 1, LOOP_SEEK_COUNT)
-            : 1;
-    position.seekOffset = pull.getOffset();
-    Reset reset = findUnannouncedReset(pull.getSession(), pull.getGroup(), pull.getQueue());
-    return reset != null
-        && !position.isMovedByRefusal
-        && seekNanos - reset.noticedNanos() > 0
-        && pull.getOffset() < reset.offset()
-        && position.seekCount < LOOP_SEEK_COUNT;
-  }
-
-  /**
    * If a replay ends among the stale offsets, the client's report of its end equals an outdated
    * one. The replay therefore pauses below them, until the client has reported that progress.
    */
-  private void pauseReplay(Origin origin, Pull pull, Position position) {
-    if (pull.isLitePull()
-        && findState(origin) instanceof Replaying replaying
-        && position.endOffset <= replaying.lastStaleOffset()) {
-      long stopOffset = replaying.firstStaleOffset() - 1;
+  void pauseReplay(Origin origin, Pull pull) {
+    if (!pull.isLitePull() || !(findState(origin) instanceof Replaying replaying)) {
+      return;
+    }
+    Position position = getPosition(origin);
+    if (position.endOffset < replaying.staleOffsets().endOffset()) {
+      long stopOffset = replaying.staleOffsets().firstOffset() - 1;
       long nowNanos = gateway.getMonotonicNanos();
       if (pull.getOffset() < stopOffset) {
         position.pauseDeadlineNanos = OptionalLong.of(nowNanos + MAX_REPLAY_PAUSE_NANOS);
@@ -436,7 +321,13 @@ final class OffsetTracker {
         position.skippedFromOffset = position.requestedOffset;
         position.skippedRangeCheck = new SkippedRangeCheck(position);
       }
+      if (pull.getDeliveredEndOffset() >= 0
+          && position.requestedOffset < position.reportedOffset
+          && (position.rewoundOffset < 0 || position.requestedOffset < position.rewoundOffset)) {
+        position.rewoundOffset = position.requestedOffset;
+      }
       position.nextOffset = pull.getOffset();
+      position.cursor.recordResponse(gateway.getMonotonicNanos());
       if (position.served != null && position.requestedNanos.orElse(0) == pull.getArrivalNanos()) {
         position.served.recordResponse(pull.getOffset(), pull.getDeliveredEndOffset());
       }
@@ -477,11 +368,19 @@ final class OffsetTracker {
         addPushCommit(origin, position, committerId, offset);
       } else {
         // A lite-pull consumer's offset follows only the messages that it has polled.
+        boolean isStale = findState(origin) instanceof Replaying;
         long endOffset =
-            isOneWay && offset == position.skippedFromOffset && position.belongsTo(origin.queue())
+            isOneWay
+                    && !isStale
+                    && offset == position.skippedFromOffset
+                    && position.belongsTo(origin.queue())
                 ? Math.max(offset, position.nextOffset)
                 : offset;
         committer.addPullCommit(origin, committerId, endOffset, /* isUnverified= */ isOneWay);
+        if (state instanceof Replaying && !isStale) {
+          // This commit ends the replay in the log, so a later one must not replace it.
+          var _ = committer.flushCommits(origin.group());
+        }
       }
     }
   }
@@ -489,21 +388,21 @@ final class OffsetTracker {
   /** Makes the client's next pull of {@code queue} continue at {@code offset}. */
   void moveClient(ClientSession session, String group, LocalQueue queue, long offset) {
     Position position = positions.getPosition(session, group, queue);
-    position.queriedProgress = null;
-    position.awaitsProgress = false;
-    position.isMovedByRefusal = false;
+    position.cursor.clearAnswer();
     position.skippedFromOffset = -1;
     clientOffsets.setState(
         session, group, queue, new Reset(offset, false, gateway.getMonotonicNanos()));
   }
 
-  /** Withholds the group's resets from its clients until {@code end} has completed. */
-  CompletableFuture<?> withholdResets(String group, CompletableFuture<?> end) {
-    runningResetCountsByGroup.merge(group, 1, Integer::sum);
-    return end.handle(
-        (_, _) ->
-            runningResetCountsByGroup.compute(
-                group, (_, count) -> count == null || count == 1 ? null : count - 1));
+  /** Makes the client's next pull of {@code queue} ask the leader where it continues. */
+  void markRefused(ClientSession session, String group, LocalQueue queue) {
+    clientOffsets.setState(session, group, queue, new Refused(gateway.getMonotonicNanos()));
+  }
+
+  /** Returns whether the client's commits may have been refused since {@code pull} arrived. */
+  boolean isRefused(Pull pull) {
+    return clientOffsets.findState(pull.getSession(), pull.getGroup(), pull.getQueue())
+        instanceof Refused;
   }
 
   /**
@@ -524,7 +423,6 @@ final class OffsetTracker {
       ClientSession session, String group, LocalQueue queue) {
     return clientOffsets.findState(session, group, queue) instanceof Reset reset
             && !reset.isAnnounced()
-            && !runningResetCountsByGroup.containsKey(group)
         ? reset
         : null;
   }
@@ -606,9 +504,7 @@ final class OffsetTracker {
     }
   }
 
-  /**
-   * Handles the first pull after the announcement of {@code reset}, or a seek that overrides it.
-   */
+  /** Handles the first pull after the announcement of {@code reset}. */
   private void followReset(Origin origin, Pull pull, Reset reset, Position position) {
     clearState(origin);
     ConsumerData consumer = origin.session().findConsumer(origin.group());
@@ -620,29 +516,32 @@ final class OffsetTracker {
       // Other nodes do not know the stale offsets, so they must refuse the client's commits.
       committer.addStart(origin.withoutClientId(), reset.offset());
       position.pauseDeadlineNanos = OptionalLong.empty();
-      position.awaitsProgress = pull.getOffset() == reset.offset();
-      clientOffsets.setState(
-          origin.session(),
-          origin.group(),
-          origin.queue(),
+      setState(
+          origin,
           new Replaying(
-              position.reportedOffset,
-              Math.max(position.reportedOffset, position.requestedOffset),
-              origin.source().sequence()));
+              position.findStaleOffsets(position.requestedOffset),
+              origin.source().sequence(),
+              /* isLogged= */ false));
     } else if (pull.getOffset() == reset.offset()) {
       committer.addStart(origin, reset.offset());
     }
   }
 
   /**
-   * Returns false if {@code offset} may predate a reset. Otherwise commits it in the queue's new
-   * children.
+   * Returns false if {@code offset} may predate a move by this node. Also commits a current offset
+   * in the queue's new children.
    */
   private boolean admitCommit(Origin origin, Position position, long offset) {
+    if (offset != position.reportedOffset) {
+      position.rewoundOffset = -1;
+    }
     position.reportedOffset = offset;
     State state = findState(origin);
     if (state instanceof Replaying replaying) {
-      if (replaying.isStale(offset)) {
+      if (replaying.staleOffsets().containsOffset(offset)) {
+        if (replaying.isLogged()) {
+          return true;
+        }
         // Offset 0 changes no progress, but its refusal reveals a further reset.
         committer.addCommit(origin.withoutClientId(), origin.session().getHolderId(), 0);
         return false;
@@ -670,17 +569,23 @@ final class OffsetTracker {
     rebalancer.accept(origin.group());
   }
 
-  /** Handles a reset that was made with the native protocol, or through another node. */
+  /** The leader has refused a commit, and expects the client at {@code expectedOffset}. */
   private void handleRefusal(Origin origin, long expectedOffset) {
+    ConsumerData consumer = origin.session().findConsumer(origin.group());
+    if (consumer == null || !consumer.isClustering()) {
+      return;
+    }
     State state = findState(origin);
-    boolean isUnknownReset =
-        state == null
-            || (state instanceof Replaying replaying
-                && origin.source().sequence() - replaying.sequence() >= 0);
-    if (isUnknownReset && origin.session().findConsumer(origin.group()) != null) {
-      moveClient(origin.session(), origin.group(), origin.queue(), expectedOffset);
-      getPosition(origin).isMovedByRefusal = true;
+    if (state == null
+        || (state instanceof Replaying replaying
+            && origin.source().sequence() - replaying.sequence() >= 0)) {
+      markRefused(origin.session(), origin.group(), origin.queue());
       resetListener.accept(origin.queue());
+    } else if (state instanceof Refused refused
+        && consumer.isPushConsumer()
+        && gateway.getMonotonicNanos() - refused.noticedNanos() > ANNOUNCEMENT_TIMEOUT_NANOS) {
+      moveClient(origin.session(), origin.group(), origin.queue(), expectedOffset);
+      sendReset(origin.session(), origin.group(), origin.queue());
     }
   }
 
@@ -692,11 +597,15 @@ final class OffsetTracker {
     return positions.getPosition(origin.session(), origin.group(), origin.queue());
   }
 
-  private @Nullable State findState(Origin origin) {
+  @Nullable State findState(Origin origin) {
     return clientOffsets.findState(origin.session(), origin.group(), origin.queue());
   }
 
-  private void clearState(Origin origin) {
+  void setState(Origin origin, State state) {
+    clientOffsets.setState(origin.session(), origin.group(), origin.queue(), state);
+  }
+
+  void clearState(Origin origin) {
     clientOffsets.clearState(origin.session(), origin.group(), origin.queue());
   }
 }

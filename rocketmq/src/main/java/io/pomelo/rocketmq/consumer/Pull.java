@@ -52,6 +52,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   private long offset;
   private long stopOffset = Long.MAX_VALUE;
   private long deliveredEndOffset = -1;
+  private long movedOffset = -1;
   private @Nullable QueueProgress acknowledged;
   private long newestStoredAtMs;
   private long newestRecordId;
@@ -174,12 +175,22 @@ final class Pull extends CompletableFuture<RemotingResponse> {
     this.stopOffset = stopOffset;
   }
 
+  /** Makes the response move the client to {@code nextOffset}, without a message. */
+  void moveTo(long nextOffset) {
+    movedOffset = nextOffset;
+  }
+
+  /** Returns the argument of {@link #moveTo}, or -1. */
+  long getMovedOffset() {
+    return movedOffset;
+  }
+
   /** Omits the messages that {@code progress} contains. */
   void skipAcknowledged(QueueProgress progress) {
     acknowledged = progress;
   }
 
-  /** Returns whether this node knows of messages to omit, which another node would deliver. */
+  /** Below format version 4, another node may not know of the omitted messages. */
   boolean skipsAcknowledged() {
     return acknowledged != null;
   }
@@ -291,7 +302,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
           || messages.size() == maxCount
           || (byteCount > 0 && byteCount + size > maxBytes)
           || (i > 0 && mustYield.getAsBoolean())) {
-        offset = message.getOffset();
+        advanceTo(message.getOffset());
         return messages;
       }
       newestStoredAtMs = Math.max(newestStoredAtMs, message.getStoredAtMs());
@@ -303,8 +314,19 @@ final class Pull extends CompletableFuture<RemotingResponse> {
         byteCount += size;
       }
     }
-    offset = Math.max(offset, endOffset);
+    advanceTo(Math.max(offset, endOffset));
     return messages;
+  }
+
+  /**
+   * A commit inside an omitted range raises the watermark to its end. The next pull would then be
+   * below the watermark, like a replay.
+   */
+  private void advanceTo(long nextOffset) {
+    offset = nextOffset;
+    if (acknowledged != null) {
+      offset = acknowledged.mergeWith(new QueueProgress(nextOffset, List.of())).watermark();
+    }
   }
 
   /** The client sends its next pull of the queue to the node with {@code brokerId} in its route. */

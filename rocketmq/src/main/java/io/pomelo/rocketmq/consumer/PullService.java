@@ -17,6 +17,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.rocketmq.consumer.ClientPositions.Position;
+import io.pomelo.rocketmq.consumer.OffsetCommitter.Origin;
 import io.pomelo.rocketmq.consumer.RestoredOffsets.ResolvedOffset;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
@@ -76,6 +77,7 @@ final class PullService {
   private final ConfirmedOffsets confirmedOffsets;
   private final PullFilters filters;
   private final FilterEvaluator evaluator;
+  private final PullResolver resolver;
   private final BroadcastStarts broadcastStarts;
   private final ConcurrencyLimit uncachedReads = new ConcurrencyLimit(MAX_CONCURRENT_READS);
   private final ConcurrencyLimit conditionReads =
@@ -104,6 +106,7 @@ final class PullService {
     confirmedOffsets = new ConfirmedOffsets(gateway);
     filters = new PullFilters(gateway, sessions, copies);
     evaluator = new FilterEvaluator(gateway.getRuntime());
+    resolver = new PullResolver(gateway, offsets.getTracker());
     maxPullCount = cacheBytes / CACHE_BYTES_PER_PULL;
     cacheBudget = new PullCache.Budget(cacheBytes);
   }
@@ -212,11 +215,11 @@ final class PullService {
     boolean hasCommit =
         (request.getInt("sysFlag", 0) & COMMIT_OFFSET_FLAG) != 0
             || (pull.isFromPushConsumer() && commitOffset > 0);
-    CompletableFuture<Void> seek =
-        offsets.getTracker().confirmSeek(pull, request.getHeader().opaque());
-    offsets
-        .getTracker()
-        .recordPull(pull, hasCommit ? commitOffset : -1, request.getHeader().opaque());
+    Origin origin =
+        new Origin(
+            pull.getSession(), pull.getGroup(), pull.getQueue(), request.getHeader().opaque());
+    PullResolver.Arrival arrival = resolver.recordArrival(pull, origin);
+    offsets.getTracker().recordPull(pull, origin, hasCommit ? commitOffset : -1);
     if (movesClient) {
       offsets
           .getTracker()
@@ -231,13 +234,13 @@ final class PullService {
           (startOffset, endOffset) -> skipUnselected(request, pull, startOffset, endOffset));
     }
     CompletableFuture<Void> permission = WithheldQueues.checkPull(gateway, pull);
-    CompletableFuture<Void> progress = offsets.getTracker().loadProgress(pull);
-    if (seek == null && correction == null && permission == null && progress == null) {
+    CompletableFuture<Void> resolution = resolver.resolvePull(pull, origin, arrival);
+    if (correction == null && permission == null && resolution == null) {
       servePull(pull);
     } else {
       var _ =
           CompletableFuture.allOf(
-                  Stream.of(seek, correction, permission, progress)
+                  Stream.of(correction, permission, resolution)
                       .filter(Objects::nonNull)
                       .toArray(CompletableFuture<?>[]::new))
               .whenComplete(
@@ -359,7 +362,15 @@ final class PullService {
       connection.runWhenWritable(() -> servePull(pull));
       return true;
     }
-    if (offsets.getTracker().mayDiscardReset(pull) || !tryUpdateQueue(pull)) {
+    long movedOffset = pull.getMovedOffset();
+    if (movedOffset >= 0) {
+      answerPull(pull, pull.createOffsetMovedResponse(movedOffset, 0, movedOffset));
+      return true;
+    }
+    // The client may have abandoned this pull in a seek, so only its next one can be moved.
+    if ((pull.isLongPoll() && offsets.getTracker().isRefused(pull))
+        || offsets.getTracker().mayDiscardReset(pull)
+        || !tryUpdateQueue(pull)) {
       redirectToMaster(pull);
       return true;
     }

@@ -111,6 +111,7 @@ public final class RequestAuthorizer {
           GET_SUBSCRIPTION_CHANGES,
           GET_OFFSETS,
           COMMIT_OFFSETS,
+          RESOLVE_PULL,
           LOCK_QUEUES,
           READ_CLOCK,
           EXCHANGE_FILTERS,

@@ -1,9 +1,9 @@
 package io.pomelo.broker.consumer.assignment;
 
+import io.pomelo.broker.consumer.assignment.QueuePosition.Resolution;
 import io.pomelo.broker.consumer.state.ConsumerGroup;
 import io.pomelo.broker.consumer.state.GroupDirectory;
 import io.pomelo.broker.consumer.state.GroupState;
-import io.pomelo.broker.consumer.state.ResetConfirmations;
 import io.pomelo.broker.consumer.state.SelfAssignment;
 import io.pomelo.broker.consumer.state.SelfAssignment.QueueLock;
 import io.pomelo.broker.consumer.state.SelfAssignment.SplitFence;
@@ -33,6 +33,8 @@ import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.ReportMembersRequest;
 import io.pomelo.protocol.consumer.ReportMembersRequest.MemberCount;
+import io.pomelo.protocol.consumer.ResolvePullRequest;
+import io.pomelo.protocol.consumer.ResolvePullResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.inspection.SubscriptionId;
@@ -43,7 +45,6 @@ import io.pomelo.storage.index.QueueIndexStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -66,11 +67,6 @@ public final class SelfAssignmentService {
   /** The renewals of one such interval expire with one command. */
   private static final long EXPIRY_RESOLUTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /**
-   * Pull consumers may seek without an offset query, so they confirm a reset only for this long.
-   */
-  private static final long PULL_CONSUMER_CONFIRMATION_MS = TimeUnit.MINUTES.toMillis(5);
-
   private record Expiry(long deadlineNanos, long position) {}
 
   private final BrokerContext context;
@@ -78,6 +74,8 @@ public final class SelfAssignmentService {
   private final GroupState state;
   private final SubscriptionSynchronizer synchronizer;
   private final GroupDirectory directory;
+  private final QueuePositions positions;
+  private final LegacyCommits legacyCommits;
 
   /**
    * In ascending order. An element stays until its command is applied, since leadership may change.
@@ -97,6 +95,8 @@ public final class SelfAssignmentService {
     this.queueTable = queueTable;
     this.state = state;
     directory = state.getDirectory();
+    positions = new QueuePositions(state);
+    legacyCommits = new LegacyCommits(state);
     if (directory.getLastLockPosition() > directory.getExpiredLockPosition()) {
       scheduleExpiry(directory.getLastLockPosition());
     }
@@ -127,6 +127,10 @@ public final class SelfAssignmentService {
         CommandType.COMMIT_OFFSETS, command -> applyRequest(command, this::commitOffsets));
     dispatcher.registerCommandHandler(
         CommandType.LOCK_QUEUES, command -> applyRequest(command, this::changeLocks));
+    dispatcher.registerLeaderHandler(
+        FrameType.RESOLVE_PULL, ResolvePullRequest::decode, this::handlePull);
+    dispatcher.registerCommandHandler(
+        CommandType.RESOLVE_PULL, command -> applyRequest(command, this::applyPull));
     dispatcher.registerCommandHandler(CommandType.EXPIRE_LOCKS, this::applyExpiry);
   }
 
@@ -162,6 +166,70 @@ public final class SelfAssignmentService {
   }
 
   private void handleGetOffsets(Request request, GetOffsetsRequest query) {
+    runAfterConfirmation(
+        request,
+        query,
+        () -> request.sendResponse(readOffsets(query.consumerGroup(), query.queueId())));
+  }
+
+  /** Most pulls change no state, and need no command. */
+  private void handlePull(Request request, ResolvePullRequest pull) {
+    state.checkFormatVersion(FrameType.RESOLVE_PULL, FormatVersion.V4);
+    runAfterConfirmation(
+        request,
+        new GetOffsetsRequest(pull.consumerGroup(), pull.requiredMetadataVersion(), pull.queueId()),
+        () -> {
+          Subscription subscription = findSubscription(pull.consumerGroup(), pull.queueId());
+          if (subscription == null) {
+            request.sendResponse(ResolvePullResponse.UNRESTRICTED);
+            return;
+          }
+          Resolution resolution = resolvePull(subscription, pull);
+          if (changesPosition(subscription, pull, resolution)) {
+            try {
+              context.proposer().proposeRequest(request, CommandType.RESOLVE_PULL, pull);
+            } catch (PomeloException refusal) {
+              request.sendError(refusal.getErrorCode(), refusal.getMessage());
+            }
+          } else {
+            request.sendResponse(resolution.response());
+          }
+        });
+  }
+
+  private Encodable applyPull(Command command) {
+    ResolvePullRequest pull = ResolvePullRequest.decode(command.body());
+    int queueId = pull.queueId();
+    if (queueTable.findTopic(queueId) == null) {
+      throw new PomeloException(ErrorCode.TOPIC_NOT_FOUND, describeMissingQueue(queueId));
+    }
+    Subscription subscription = findSubscription(pull.consumerGroup(), queueId);
+    if (subscription == null) {
+      return ResolvePullResponse.UNRESTRICTED;
+    }
+    Resolution resolution = resolvePull(subscription, pull);
+    if (changesPosition(subscription, pull, resolution)) {
+      context.dispatcher().getFreeze().recordChange(queueId);
+      positions.setPosition(subscription, queueId, resolution.position());
+    }
+    return resolution.response();
+  }
+
+  private Resolution resolvePull(Subscription subscription, ResolvePullRequest pull) {
+    return positions
+        .getPosition(subscription, pull.queueId())
+        .resolvePull(pull, context.recordIds().getRestoreGeneration() != 0);
+  }
+
+  /** A client whose commits would be ignored only reads. */
+  private boolean changesPosition(
+      Subscription subscription, ResolvePullRequest pull, Resolution resolution) {
+    return isAvailable(subscription, pull.queueId(), pull.source().clientId())
+        && !resolution.position().equals(positions.getPosition(subscription, pull.queueId()));
+  }
+
+  /** Runs {@code read} once a majority has confirmed this leader, or answers with an error. */
+  private void runAfterConfirmation(Request request, GetOffsetsRequest query, Runnable read) {
     TopicLookup.checkVersion(queueTable, query.requiredMetadataVersion());
     TopicMetadata topic = queueTable.findTopic(query.queueId());
     if (topic != null && !query.consumerGroup().isEmpty()) {
@@ -180,12 +248,15 @@ public final class SelfAssignmentService {
                     context.log().getLeaderId(),
                     "the node lost leadership before a majority confirmed the offsets");
               } else if (queueTable.findTopic(queueId) == null) {
-                request.sendError(
-                    ErrorCode.TOPIC_NOT_FOUND, "the topic of queue " + queueId + " was deleted");
+                request.sendError(ErrorCode.TOPIC_NOT_FOUND, describeMissingQueue(queueId));
               } else {
-                request.sendResponse(readOffsets(query.consumerGroup(), queueId));
+                read.run();
               }
             });
+  }
+
+  private static String describeMissingQueue(int queueId) {
+    return "the topic of queue " + queueId + " was deleted";
   }
 
   /** A new leader may be about to copy a subscription that was created during the election. */
@@ -240,7 +311,8 @@ public final class SelfAssignmentService {
             : new QueueProgress(0, List.of()),
         subscription != null && findLock(subscription, queueId) != null,
         findHashRange(queueId),
-        queueTable.getAncestry(queueId));
+        queueTable.getAncestry(queueId),
+        context.log().getAppliedPosition());
   }
 
   private @Nullable HashRange findHashRange(int queueId) {
@@ -299,25 +371,30 @@ public final class SelfAssignmentService {
         continue;
       }
       long watermark = subscription.getProgress().getWatermark(directory.getSlot(queueId));
-      SelfAssignment assignment = subscription.getSelfAssignment();
+      boolean isUnverified = unverifiedIndexes.contains(i);
       boolean isAdmitted =
-          (!assignment.isReset(queueId) || followsReset(commit, watermark))
-              && (source == null
-                  || admitSource(
-                      assignment,
-                      commit,
-                      source,
-                      unverifiedIndexes.contains(i),
-                      watermark,
-                      command.timestampMs()));
-      if (isAdmitted) {
-        assignment.markStarted(queueId);
-        storeOffset(subscription, commit, watermark);
-      } else {
+          context.log().getFormatVersion() >= FormatVersion.V4
+              ? applyCommit(subscription, commit, source, isUnverified)
+              : legacyCommits.applyCommit(
+                  subscription, commit, source, isUnverified, command.timestampMs());
+      if (!isAdmitted) {
         resetCommits.add(new OffsetCommit(queueId, commit.holderId(), watermark, false, true));
       }
     }
     return new CommitOffsetsResponse(resetCommits, ignoredIndexes);
+  }
+
+  private boolean applyCommit(
+      Subscription subscription,
+      OffsetCommit commit,
+      @Nullable CommitSource source,
+      boolean isUnverified) {
+    QueuePosition previous = positions.getPosition(subscription, commit.queueId());
+    QueuePosition position = previous.applyCommit(commit, source, isUnverified);
+    if (position != null && !position.equals(previous)) {
+      positions.setPosition(subscription, commit.queueId(), position);
+    }
+    return position != null;
   }
 
   private void inheritCommit(String consumerGroup, InheritedCommit commit) {
@@ -331,89 +408,15 @@ public final class SelfAssignmentService {
     if (commit.isFinal()) {
       assignment.getFencesByQueueId().remove(queueId);
     }
-    ResetConfirmations confirmations = assignment.getConfirmationsByQueueId().get(queueId);
-    boolean mayPrecedeReset =
-        assignment.isReset(queueId)
-            || (confirmations != null && confirmations.admitCommit(commit.source(), false) == null);
     int slot = directory.getSlot(queueId);
     long watermark = subscription.getProgress().getWatermark(slot);
-    if (!mayPrecedeReset
+    if (positions.getPosition(subscription, queueId).isCurrent(commit.source())
         && commit.startOffset() <= watermark
         && watermark < commit.endOffset()
         && commit.endOffset() <= queueTable.getIndexStore().getEndOffset(queueId)) {
       assignment.markStarted(queueId);
       subscription.raiseWatermark(slot, commit.endOffset());
     }
-  }
-
-  /** Returns whether the client has derived {@code commit} from the queue's present progress. */
-  private static boolean admitSource(
-      SelfAssignment assignment,
-      OffsetCommit commit,
-      CommitSource source,
-      boolean isUnverified,
-      long watermark,
-      long timeMs) {
-    int queueId = commit.queueId();
-    boolean maySeek = commit.allowsRewind() && !commit.isResumption();
-    if (!assignment.requiresConfirmation(queueId)) {
-      // A push consumer that has not started here has its offset from an earlier queue.
-      return !assignment.isUnstarted(queueId)
-          || watermark > 0
-          || commit.offset() == 0
-          || commit.isStart()
-          || maySeek;
-    }
-    Map<Integer, ResetConfirmations> confirmationsByQueueId =
-        assignment.getConfirmationsByQueueId();
-    ResetConfirmations previous =
-        confirmationsByQueueId.getOrDefault(queueId, new ResetConfirmations(timeMs, List.of()));
-    if (maySeek
-        && source.clientId() != CommitOffsetsRequest.NO_HOLDER
-        && timeMs - previous.firstConfirmedMs() > PULL_CONSUMER_CONFIRMATION_MS) {
-      confirmationsByQueueId.remove(queueId);
-      return true;
-    }
-    ResetConfirmations confirmations = previous;
-    if (commit.isStart()) {
-      confirmations = commit.offset() <= watermark ? previous.withStart(source) : null;
-    } else if (!isFromTool(commit)) {
-      confirmations =
-          previous.admitCommit(source, maySeek && !isUnverified && commit.offset() < watermark);
-    }
-    if (confirmations == null) {
-      return false;
-    }
-    confirmationsByQueueId.put(queueId, confirmations);
-    return true;
-  }
-
-  private void storeOffset(Subscription subscription, OffsetCommit commit, long watermark) {
-    int slot = directory.getSlot(commit.queueId());
-    // A tool's commit requests a replay from its offset, even if that equals the watermark.
-    boolean rewindsRanges =
-        hasFormatVersion3()
-            && isFromTool(commit)
-            && !commit.isResumption()
-            && commit.offset() == watermark
-            && !subscription.getProgress().getProgress(slot).ranges().isEmpty();
-    if (rewindsRanges || (commit.allowsRewind() && commit.offset() < watermark)) {
-      subscription.setProgress(slot, new QueueProgress(commit.offset(), List.of()));
-      directory.incrementSubscriptionVersion(subscription.getQueues().getTopicId());
-    } else if (hasFormatVersion3() && commit.offset() > watermark) {
-      // The consumer may be replaying the ranges. Its successor must not skip their remainder.
-      subscription.replaceOffsets(slot, new QueueProgress(commit.offset(), List.of()));
-    } else {
-      subscription.raiseWatermark(slot, commit.offset());
-    }
-  }
-
-  private static boolean isFromTool(OffsetCommit commit) {
-    return commit.allowsRewind() && commit.holderId() == CommitOffsetsRequest.NO_HOLDER;
-  }
-
-  private static boolean followsReset(OffsetCommit commit, long watermark) {
-    return commit.confirmsReset() ? commit.offset() == watermark : isFromTool(commit);
   }
 
   private Encodable changeLocks(Command command) {
@@ -516,16 +519,20 @@ public final class SelfAssignmentService {
         subscription.getSelfAssignment().markUnstarted(subscription.getQueues().getQueueId(slot));
       }
     }
-    QueueLock lock = findLock(subscription, queueId);
-    SplitFence fence = directory.findFence(subscription, queueId);
-    if (!subscription.getMembers().isEmpty()
-        || subscription.hasKeyLeases()
-        || (lock != null && lock.holderId() != holderId)
-        || (fence != null && fence.holderId() != holderId)) {
+    if (!isAvailable(subscription, queueId, holderId)) {
       return null;
     }
     context.dispatcher().getFreeze().recordChange(queueId);
     return subscription;
+  }
+
+  private boolean isAvailable(Subscription subscription, int queueId, long holderId) {
+    QueueLock lock = findLock(subscription, queueId);
+    SplitFence fence = directory.findFence(subscription, queueId);
+    return subscription.getMembers().isEmpty()
+        && !subscription.hasKeyLeases()
+        && (lock == null || lock.holderId() == holderId)
+        && (fence == null || fence.holderId() == holderId);
   }
 
   private @Nullable Subscription findSubscription(String consumerGroup, int queueId) {

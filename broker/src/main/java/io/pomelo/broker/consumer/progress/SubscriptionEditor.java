@@ -5,6 +5,8 @@ import io.pomelo.broker.consumer.progress.ChangeFence.FencedRequest;
 import io.pomelo.broker.consumer.state.GroupDirectory;
 import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.Member;
+import io.pomelo.broker.consumer.state.ProgressChange;
+import io.pomelo.broker.consumer.state.SelfAssignment;
 import io.pomelo.broker.consumer.state.Subscription;
 import io.pomelo.broker.consumer.state.TopicLookup;
 import io.pomelo.broker.core.Command;
@@ -31,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -234,13 +237,11 @@ public final class SubscriptionEditor {
                 () -> isReportedByOwner(change.subscription(), target));
       }
     }
+    recordChanges(subscription, change, command.position());
     boolean keepsHandovers =
         change.action() != Action.RESET && state.getFormatVersion() >= FormatVersion.V3;
     progressBySlot.forEach(
         keepsHandovers ? subscription::replaceOffsets : subscription::setProgress);
-    change
-        .offsets()
-        .forEach(target -> subscription.getSelfAssignment().markReset(target.queueId()));
     if (change.action() != Action.ACKNOWLEDGE) {
       // An expiry that was computed from the earlier watermarks must not take effect.
       directory.incrementSubscriptionVersion(change.subscription().topicId());
@@ -254,6 +255,29 @@ public final class SubscriptionEditor {
     if (renewsAssignments) {
       state.renewAssignments(subscription, progressBySlot.keySet());
     }
+  }
+
+  /** Tells consumers without a membership of {@code request}. It must precede the new progress. */
+  private void recordChanges(
+      Subscription subscription, ChangeProgressRequest request, long position) {
+    SelfAssignment assignment = subscription.getSelfAssignment();
+    if (state.getFormatVersion() < FormatVersion.V4) {
+      request.offsets().forEach(target -> assignment.markReset(target.queueId()));
+      return;
+    }
+    Map<Integer, NavigableSet<Long>> offsetsByQueueId = new TreeMap<>();
+    for (QueueOffset target : request.offsets()) {
+      offsetsByQueueId.computeIfAbsent(target.queueId(), _ -> new TreeSet<>()).add(target.offset());
+    }
+    offsetsByQueueId.forEach(
+        (queueId, offsets) -> {
+          ProgressChange previous =
+              Objects.requireNonNullElse(
+                  assignment.findChange(queueId), ProgressChange.UNSPECIFIED);
+          long watermark = subscription.getProgress().getWatermark(directory.getSlot(queueId));
+          assignment.setChange(
+              queueId, previous.createNext(request.action(), offsets, watermark, position));
+        });
   }
 
   public Subscription getSubscription(SubscriptionId id, boolean createsSubscription) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 
 /**
@@ -26,6 +27,7 @@ final class GroupCheckpoint {
   private static final String LEAVING_SECTION_NAME = "leaving-members";
   private static final String CONFIRMATIONS_SECTION_NAME = "reset-confirmations";
   private static final String KEY_LEASES_SECTION_NAME = "key-leases";
+  private static final String CHANGES_SECTION_NAME = "progress-changes";
   private static final int FORMAT_VERSION = 1;
 
   private GroupCheckpoint() {}
@@ -78,25 +80,33 @@ final class GroupCheckpoint {
   }
 
   static void captureConfirmations(GroupDirectory directory, CheckpointBuilder builder) {
+    captureQueueStates(
+        directory, builder, CONFIRMATIONS_SECTION_NAME, SelfAssignment::getConfirmationsByQueueId);
+    captureQueueStates(
+        directory, builder, CHANGES_SECTION_NAME, SelfAssignment::getChangesByQueueId);
+  }
+
+  /** Adds no section if there is no state. The states must be immutable. */
+  private static void captureQueueStates(
+      GroupDirectory directory,
+      CheckpointBuilder builder,
+      String sectionName,
+      Function<SelfAssignment, Map<Integer, ? extends Encodable>> statesGetter) {
     List<Encodable> entries = new ArrayList<>();
     for (Subscription subscription : directory.listSubscriptions()) {
-      SubscriptionId id =
-          new SubscriptionId(
-              subscription.getGroup().getName(), subscription.getQueues().getTopicId());
-      subscription
-          .getSelfAssignment()
-          .getConfirmationsByQueueId()
+      SubscriptionId id = subscription.getId();
+      statesGetter
+          .apply(subscription.getSelfAssignment())
           .forEach(
-              (queueId, confirmations) ->
+              (queueId, state) ->
                   entries.add(
                       target -> {
                         id.encode(target);
-                        confirmations.encode(target.writeInt(queueId));
+                        state.encode(target.writeInt(queueId));
                       }));
     }
     if (!entries.isEmpty()) {
-      builder.addSnapshotSection(
-          CONFIRMATIONS_SECTION_NAME, target -> Wire.writeList(target, entries));
+      builder.addSnapshotSection(sectionName, target -> Wire.writeList(target, entries));
     }
   }
 
@@ -199,6 +209,14 @@ final class GroupCheckpoint {
             .getSelfAssignment()
             .getConfirmationsByQueueId()
             .put(confirmations.readInt(), ResetConfirmations.decode(confirmations));
+      }
+    }
+    ByteBuf changes = checkpoint.getSection(CHANGES_SECTION_NAME);
+    if (changes != null) {
+      for (int remaining = Wire.readCount(changes); remaining > 0; remaining--) {
+        Objects.requireNonNull(directory.findSubscription(SubscriptionId.decode(changes)))
+            .getSelfAssignment()
+            .setChange(changes.readInt(), ProgressChange.decode(changes));
       }
     }
     ByteBuf keyLeases = checkpoint.getSection(KEY_LEASES_SECTION_NAME);

@@ -34,8 +34,7 @@ record MovedSubscription(
       int queueId,
       QueueProgress progress,
       boolean isUnstarted,
-      boolean isReset,
-      @Nullable ResetConfirmations confirmations,
+      @Nullable ProgressChange change,
       @Nullable MovedLock lock)
       implements Encodable {
     static MovedQueue decode(ByteBuf source) {
@@ -43,8 +42,7 @@ record MovedSubscription(
           Wire.readVarInt(source),
           QueueProgress.decode(source),
           source.readBoolean(),
-          source.readBoolean(),
-          source.readBoolean() ? ResetConfirmations.decode(source) : null,
+          source.readBoolean() ? ProgressChange.decode(source) : null,
           source.readBoolean() ? new MovedLock(source.readLong(), source.readInt()) : null);
     }
 
@@ -52,9 +50,9 @@ record MovedSubscription(
     public void encode(ByteBuf target) {
       Wire.writeVarInt(target, queueId);
       progress.encode(target);
-      target.writeBoolean(isUnstarted).writeBoolean(isReset).writeBoolean(confirmations != null);
-      if (confirmations != null) {
-        confirmations.encode(target);
+      target.writeBoolean(isUnstarted).writeBoolean(change != null);
+      if (change != null) {
+        change.encode(target);
       }
       target.writeBoolean(lock != null);
       if (lock != null) {

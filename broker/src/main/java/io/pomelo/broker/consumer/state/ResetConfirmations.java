@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The clients that have started in a queue since its last reset. Any other client's offset, and any
- * that precedes its client's start, may predate the reset.
+ * that precedes its client's start, may predate the reset. From format version 4, {@link
+ * ProgressChange} replaces this.
  *
  * @param firstConfirmedMs the log time of the first start
  * @param starts the requests that confirmed the latest starts, the newest first

@@ -3,9 +3,9 @@ package io.pomelo.broker.consumer.state;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -46,8 +46,11 @@ public final class SelfAssignment implements Encodable {
    */
   private final IntHashSet resetQueueIds = new IntHashSet();
 
-  /** Empty below format version 3. It has its own checkpoint section, and is not copied. */
+  /** Written only at format version 3. It has its own checkpoint section, and is not copied. */
   private final Map<Integer, ResetConfirmations> confirmationsByQueueId = new TreeMap<>();
+
+  /** Empty below format version 4. It has its own checkpoint section, and is not copied. */
+  private final Map<Integer, ProgressChange> changesByQueueId = new TreeMap<>();
 
   /** The consumers that are connected to this node. It is neither replicated nor checkpointed. */
   private int memberCount;
@@ -121,11 +124,10 @@ public final class SelfAssignment implements Encodable {
     if (isUnstarted(parentId)) {
       markUnstarted(childId);
     }
-    if (isReset(parentId)) {
-      markReset(childId);
+    ProgressChange change = findChange(parentId);
+    if (change != null) {
+      setChange(childId, change);
     }
-    Optional.ofNullable(confirmationsByQueueId.get(parentId))
-        .ifPresent(confirmations -> confirmationsByQueueId.put(childId, confirmations));
     QueueLock lock = findLock(parentId, expiredPosition);
     SplitFence fence =
         lock == null
@@ -140,6 +142,7 @@ public final class SelfAssignment implements Encodable {
     fencesByQueueId.remove(queueId);
     removeLock(queueId);
     markStarted(queueId);
+    changesByQueueId.remove(queueId);
     confirmationsByQueueId.remove(queueId);
   }
 
@@ -149,7 +152,33 @@ public final class SelfAssignment implements Encodable {
   }
 
   public boolean requiresConfirmation(int queueId) {
-    return isReset(queueId) || confirmationsByQueueId.containsKey(queueId);
+    return findChange(queueId) != null;
+  }
+
+  /** Returns the queue's last change, which may date from an earlier format version. */
+  public @Nullable ProgressChange findChange(int queueId) {
+    ProgressChange change = changesByQueueId.get(queueId);
+    if (change != null) {
+      return change;
+    }
+    if (isReset(queueId)) {
+      return ProgressChange.UNSPECIFIED;
+    }
+    ResetConfirmations confirmations = confirmationsByQueueId.get(queueId);
+    return confirmations == null ? null : ProgressChange.ofConfirmations(confirmations);
+  }
+
+  /** Needs format version 4. */
+  public void setChange(int queueId, ProgressChange change) {
+    markReset(queueId);
+    if (change.isConfirmed()) {
+      markStarted(queueId);
+    }
+    changesByQueueId.put(queueId, change);
+  }
+
+  Map<Integer, ProgressChange> getChangesByQueueId() {
+    return Collections.unmodifiableMap(changesByQueueId);
   }
 
   public boolean isUnstarted(int queueId) {
@@ -164,7 +193,9 @@ public final class SelfAssignment implements Encodable {
     unstartedQueueIds.add(queueId);
   }
 
+  /** Records a {@link ProgressChange#UNSPECIFIED} change, in any format version. */
   public void markReset(int queueId) {
+    changesByQueueId.remove(queueId);
     unstartedQueueIds.remove(queueId);
     resetQueueIds.add(queueId);
     confirmationsByQueueId.remove(queueId);

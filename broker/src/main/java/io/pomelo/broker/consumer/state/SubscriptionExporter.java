@@ -107,8 +107,7 @@ public final class SubscriptionExporter {
               queue.targetQueueId(),
               subscription.getProgress().getProgress(slot),
               assignment.isUnstarted(queueId),
-              assignment.isReset(queueId),
-              assignment.getConfirmationsByQueueId().get(queueId),
+              assignment.findChange(queueId),
               MovedSubscription.MovedLock.from(
                   assignment.findLock(queueId, directory.getExpiredLockPosition()))));
     }

@@ -142,11 +142,8 @@ public final class SubscriptionImporter {
     if (queue.isUnstarted()) {
       assignment.markUnstarted(queueId);
     }
-    if (queue.isReset()) {
-      assignment.markReset(queueId);
-    }
-    if (queue.confirmations() != null) {
-      assignment.getConfirmationsByQueueId().put(queueId, queue.confirmations());
+    if (queue.change() != null) {
+      assignment.setChange(queueId, queue.change().withImportPosition(position));
     }
     if (queue.lock() != null) {
       assignment.setLock(

@@ -8,6 +8,7 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
 import io.pomelo.protocol.consumer.CommitOffsetsResponse;
@@ -18,8 +19,15 @@ import io.pomelo.protocol.consumer.LockQueuesRequest;
 import io.pomelo.protocol.consumer.LockQueuesRequest.Handover;
 import io.pomelo.protocol.consumer.LockQueuesRequest.Successor;
 import io.pomelo.protocol.consumer.LockQueuesResponse;
+import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.consumer.ResolvePullRequest;
+import io.pomelo.protocol.consumer.ResolvePullRequest.ConsumerKind;
+import io.pomelo.protocol.consumer.ResolvePullRequest.History;
+import io.pomelo.protocol.consumer.ResolvePullRequest.OffsetSource;
+import io.pomelo.protocol.consumer.ResolvePullResponse;
+import io.pomelo.protocol.consumer.StaleOffsets;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
@@ -42,8 +50,8 @@ class SelfAssignmentTest {
   private static final long HOLDER = 11;
   private static final long OTHER = 22;
 
-  @AutoClose private final BrokerFixture fixture = new BrokerFixture();
-  private final TopicMetadata orders = fixture.createTopic("orders", 2);
+  @AutoClose private BrokerFixture fixture = new BrokerFixture();
+  private TopicMetadata orders = fixture.createTopic("orders", 2);
   private int sequence;
 
   @BeforeEach
@@ -208,6 +216,7 @@ class SelfAssignmentTest {
 
   @Test
   void commitInsideAnAcknowledgedRangeDoesNotSkipItsRemainder() {
+    useFormatVersion3();
     commitOffset(HOLDER, 0, false);
     for (long offset = 1; offset < 4; offset++) {
       changeProgress(ChangeProgressRequest.Action.ACKNOWLEDGE, offset);
@@ -249,12 +258,72 @@ class SelfAssignmentTest {
 
   @Test
   void pullConsumerNeedsNoStartFiveMinutesAfterAReset() {
+    useFormatVersion3();
     confirmReset(HOLDER, 3);
     assertThat(commitFromPullConsumer(4)).isFalse();
 
     fixture.advanceMs(301_000);
 
     assertThat(commitFromPullConsumer(4)).isTrue();
+  }
+
+  @Test
+  void pullConsumerNeedsNoStartOnceTheReplayIsCommitted() {
+    confirmReset(HOLDER, 3);
+    fixture.advanceMs(301_000);
+    assertThat(commitFromPullConsumer(4)).as("commit that would skip the replay").isFalse();
+
+    commitFrom(new CommitSource(HOLDER, 1, 1), 4, false);
+
+    assertThat(commitFromPullConsumer(4)).isTrue();
+  }
+
+  @Test
+  void replayDropsTheRangesButNoSkipBeforeItIsServed() {
+    TestMember member = TestMember.joinGroup(fixture, GROUP, 1, orders);
+    member.commitProgress(0, 0, new OffsetRange(1, 2));
+    member.leaveGroup();
+    changeProgress(ChangeProgressRequest.Action.ACKNOWLEDGE, 3);
+    fixture.publishCheckpoint();
+    fixture.restart();
+    OffsetRange skip = new OffsetRange(3, 4);
+
+    assertThat(resolvePull(1, ConsumerKind.PUSH, 0, false).omittedRanges())
+        .containsExactly(new OffsetRange(1, 2), skip);
+    assertThat(resolvePull(1, ConsumerKind.PULL, 0, false).omittedRanges()).containsExactly(skip);
+    assertThat(getProgress()).isEqualTo(new QueueProgress(0, List.of(skip)));
+  }
+
+  @Test
+  void moveAndStaleOffsetsSurviveRestartsAndConnections() {
+    commitOffset(HOLDER, 3, false);
+    changeProgress(ChangeProgressRequest.Action.RESET, 0);
+    assertThat(resolvePull(1, ConsumerKind.LITE_PULL, 4, true).isMoved()).isTrue();
+    fixture.publishCheckpoint();
+    fixture.restart();
+
+    assertThat(resolvePull(2, ConsumerKind.LITE_PULL, 4, false).isMoved()).isTrue();
+    assertThat(resolvePull(3, ConsumerKind.LITE_PULL, 0, false).isMoved()).isFalse();
+    fixture.restart();
+
+    for (long offset : List.of(4L, 1L)) {
+      commitFrom(
+          new CommitSource(HOLDER, 4, ++sequence),
+          new OffsetCommit(0, HOLDER, offset, true, false));
+      assertThat(getWatermark(0)).isEqualTo(offset == 4 ? 0 : 1);
+    }
+  }
+
+  @Test
+  void confirmationOfFormatVersion3CountsAfterTheUpgrade() {
+    useFormatVersion3();
+    confirmReset(HOLDER, 1);
+
+    fixture.log.raiseFormatVersion(fixture.getBroker());
+
+    assertThat(commitFromPullConsumer(4)).isFalse();
+    assertThat(commitFrom(new CommitSource(HOLDER, 2, 1), 2, false)).isTrue();
+    assertThat(getWatermark(0)).isEqualTo(2);
   }
 
   @Test
@@ -313,6 +382,30 @@ class SelfAssignmentTest {
       assertThat(base % 10_000_000).isZero();
       previousBase = base;
     }
+  }
+
+  private void useFormatVersion3() {
+    fixture.close();
+    fixture =
+        new BrokerFixture(BrokerFixture.DEFAULT_OPTIONS, BrokerFixture.GROUP_ID, FormatVersion.V3);
+    orders = fixture.createTopic("orders", 2);
+    fillFirstQueue();
+  }
+
+  /** The client's last commit is 3. */
+  private ResolvePullResponse resolvePull(
+      long connectionId, ConsumerKind kind, long offset, boolean isRefused) {
+    return executeRequest(
+            FrameType.RESOLVE_PULL,
+            new ResolvePullRequest(
+                GROUP,
+                0,
+                0,
+                new CommitSource(HOLDER, connectionId, ++sequence),
+                kind,
+                offset,
+                new History(OffsetSource.UNKNOWN, 0, StaleOffsets.between(3, offset), isRefused)))
+        .decodeBody(ResolvePullResponse::decode);
   }
 
   private LockQueuesResponse changeLockAfter(long precedingPosition, boolean release) {
