@@ -1,77 +1,94 @@
 # The position of a Remoting consumer
 
-This is a design. None of it is built, except the clock-based offset bases of [remoting-growth.md](remoting-growth.md).
-
 ## Problem
 
-`OffsetTracker` infers from the order of one connection's requests whether an offset is a start, a seek, a replay or a stale report. Its state is 18 fields of
-`ClientPositions.Position`, four `ClientOffsets` states and five timeouts. A reconnection, a pull at a follower, or a reset through another node loses it.
+`OffsetTracker` inferred from the order of one connection's requests whether an offset was a start, a seek, a replay or a stale report. A reconnection, a pull at a
+follower, or a change through another node lost that knowledge, and with it acknowledged ranges, dead letters and seeks.
 
-**Invariant.** An acknowledged message is served again only after a log command has made its key's later messages unacknowledged. Whether a commit counts
-is decided in apply, from replicated state and from facts that the request itself states.
+**Invariant.** An acknowledged message above the watermark is served again only after a log command has made its key's later messages unacknowledged. Apply decides
+whether a commit counts and whether a client is moved, from replicated state and from facts that the request states. Losing a connection's facts can cause duplicates, or let a reset prevail over a seek.
 
 ## What the clients do (5.5.1's source)
 
 | Fact | Where | Consequence |
 |---|---|---|
-| Offset queries and commits have no client id; a range query has no group either | `RemoteBrokerOffsetStore`, `MQClientAPIImpl` | The connection must supply the identity. That is the only state that may stay on it |
-| A push consumer drops its buffer at `PULL_OFFSET_MOVED`, and then queries again | `DefaultMQPushConsumerImpl.pullMessage` | Its query confirms a reset |
-| It takes an empty response's offset only with an empty buffer | `correctTagsOffset` | Omitted messages need a short long poll |
-| `seek` sends `minOffset`, then `maxOffset`, refuses an offset outside them, and clears its buffer | `DefaultLitePullConsumerImpl.seek` | The node sees a seek only as a pull that continues no response. A base for each reset would make it fail |
-| A lite-pull report (request 307) has each queue's commit offset and buffer. That of `DefaultMQPullConsumer` has neither | `consumerRunningInfo` | A report can decide what the pause of a replay guesses today. It needs a group's name, so it cannot classify a range query before the first heartbeat |
+| Offset queries and commits have no client id; a range query has no group either | `RemoteBrokerOffsetStore`, `MQClientAPIImpl` | The connection must supply the identity |
+| A push consumer drops its buffer at `PULL_OFFSET_MOVED`, and then queries again | `DefaultMQPushConsumerImpl.pullMessage` | Its query confirms a change |
+| A lite-pull consumer only changes its pull offset | `PullTaskImpl.run` | It still commits the offsets of its buffer: the *stale offsets* |
+| `seek` sends `minOffset`, then `maxOffset`, refuses an offset outside them, and clears its buffer | `DefaultLitePullConsumerImpl.seek` | The node sees a seek only as a pull that follows a range query and continues no response |
+| A lite-pull report (request 307) queries and stores the group's offset in each assigned queue that has none in memory | `consumerRunningInfo`, `readOffset` | The client then commits those offsets, so the node must not ask it |
 
-## Replicated state, for each subscription and queue
+## Design
 
-| Field | Written |
+`ProgressChange` is the replicated state of one subscription in one queue, besides its progress. It exists only after an operator's change or a restore.
+
+| Field | Meaning |
 |---|---|
-| `watermark`, `ranges` | As today. A commit keeps the ranges above it |
-| `skips`: offsets that an operator has dead-lettered | By `dead-letter add`. Removed below the watermark and by a reset |
-| `change`: number, cause (reset, skip, restore) and log time | By each such command. It replaces `resetQueueIds` |
-| `clients`, at most 4: id, confirmed change number, sequence, and stale range | When a client confirms. It replaces `ResetConfirmations`, `Replaying` and the 5-minute exception |
+| `resetPosition` | The log position of the change, if it is a reset. A move replaces it with the position of the import |
+| `replayEndOffset` | The queue's end at the first confirmation |
+| `skips` | The offsets that an operator has dead-lettered since the last reset |
+| `clients`, at most 4 | Each client that was moved or has confirmed, with its request's sequence and its stale offsets |
+| `earlierStaleOffsets` | The stale offsets of replays that a further change has interrupted |
 
-Splits and moves copy all four. Each stream that feeds a `PullCache` also carries the change number, so any node knows of a change without a refused commit.
-A node may cache all of this, but a cache miss asks the leader.
+`QueuePosition` is the table, as a pure class. A pull that does not continue its connection's previous response sends `RESOLVE_PULL`, and so does one that has ranges ahead, follows a refused
+commit, or comes after 5 s without a pull. The leader answers after a confirmation by a majority, and proposes a command only if the table changes the state. `ReadCursor` caches only the answer "nothing to omit".
 
-## Transitions
+A client is *current* if it has confirmed the change or there is none, *moved* if it was told and has not followed, and otherwise *behind*.
 
-A client is *current* if it has confirmed the latest change, *behind* if not, and *replaying* while it has a stale range.
+| State | Event | Effect | Next |
+|---|---|---|---|
+| Any | Start: a push consumer's offset query, or another's use of one | | Current |
+| Any that is served | Push pull, or a pull at the offset of a response, at or above the watermark | Omits the ranges | Same |
+| Any that is served | Any other pull below the ranges' end | Drops the ranges except `skips`, before the response. Only a lite-pull seek gets `skips` | Same |
+| Current | Commit | Raises the watermark and keeps the ranges. A pull consumer's lower one rewinds, and keeps `skips` | Current |
+| Current | Pull consumer's commit of a stale offset | None. Any other commit ends the stale offsets | Current |
+| Behind or moved | Lite-pull seek below the watermark, with a range query after `resetPosition`, unless it is the third in a row | Served | Current |
+| Behind | A connection's first pull, as a seek or below a confirmed change's watermark | Served | Current |
+| Behind | Pull after a refused commit; a push or lite pull below the watermark | `PULL_OFFSET_MOVED` | Moved |
+| Behind | Any other pull | Served: it may be a tool's | Behind |
+| Behind | Pull consumer's commit at or above a watermark that has reached `replayEndOffset`, or a synchronous lower one after a confirmation | Stored | Current |
+| Behind or moved | Any other commit | Refused | Same |
+| Moved | Lite pull at the watermark; a later pull on the move's connection (for push, at the watermark) | Served | Current, with stale offsets |
+| Moved | Any other pull | `PULL_OFFSET_MOVED` again | Moved |
 
-| State | Event | Command | Response | Next |
-|---|---|---|---|---|
-| Any | Offset query of a push consumer | Confirm | The watermark | Current |
-| Any | Offset query of another client | None: it may be a monitor | The watermark | Same |
-| Current | Push pull | None | Messages without `ranges` and `skips` | Current |
-| Current | Other pull that overlaps `ranges` | Drop the ranges, before the response | Messages without `skips` | Current |
-| Current | Commit | Raise; or set, for a pull consumer | | Current |
-| Behind | Commit | None | | Behind |
-| Behind | Push pull | None | `PULL_OFFSET_MOVED` | Behind |
-| Behind, by a reset | Other pull, at the watermark | Confirm, with the stale range from the client's report | Messages | Replaying |
-| Behind, by a reset | Lite pull below the watermark, whose report shows an empty buffer, after a range query that is later than the change | Confirm, as a seek | Messages | Current |
-| Behind | Any other pull | None | `PULL_OFFSET_MOVED` | Behind |
-| Replaying | Commit outside the stale range | Set | | Current |
-| Replaying | Commit inside it | Set, if a report shows that the replayed messages have left the buffer | | Current, or same |
-| Any | A tool's commit | A reset of that queue | | Behind |
+| Meets | What happens | Test |
+|---|---|---|
+| Failover, restart | The state is in the checkpoint section `progress-changes` | `SelfAssignmentTest#moveAndStaleOffsetsSurviveRestartsAndConnections` |
+| Another node | It asks the leader | `OffsetSequenceTest#litePullConsumerFollowsAResetAcrossNodes`, `#pushConsumerOmitsAcknowledgedRangesAfterACommitAndAtAnotherNode` |
+| Split, move | The state is copied. A range query at another broker group counts as earlier than any reset | `#deadLetterIsOmittedAfterASplitAndAMove` |
+| Restore, merge | A change without a position or skips | `RestoreTest` |
+| Deleted topic | The state goes with the subscription; offset bases recognize old offsets | `StoredOffsetTest` |
+| Native members, or another holder's lock | The pull is answered, but changes nothing | |
+| Transaction, timer | Neither has an offset before it is visible | |
+| No leader | A pull that needs it is repeated; one that continues is not affected | `MajorityLossTest` |
+| Format version 3 | `LegacyCommits` keeps the old apply, and the node decides from `GET_OFFSETS`. Its confirmations count after the upgrade | `SelfAssignmentTest#confirmationOfFormatVersion3CountsAfterTheUpgrade` |
 
-A third seek in a row to one offset still yields to the reset, so the client entry counts them. "Later than the change" compares log positions: the range query
-is answered by the leader, and its position is the one fact that the connection keeps. Losing it lets the reset prevail, as today.
+## Wrong guesses
 
-## The bugs
+The first design rested on reading. These parts did not survive.
 
-| Bug | Row or change that removes it |
+| Guess | Why not |
 |---|---|
-| remoting-after-native-leaves-gap, remoting-seek-omits-acknowledged-ranges | Ranges survive commits, and a pull consumer drops them in the log first. Keeping them without that drop caused remoting-after-native-replays-part-of-key |
-| remoting-dead-letter-add-leaves-queue-blocked | `skips`. An explicit seek to a dead letter then omits it, which changes `runningLitePullConsumerSkipsADeadLetterAboveItsOffset`, unless a confirmed seek bypasses `skips` |
-| remoting-earlier-reset-undoes-seek | The change's cause and position are known on every node |
-| remoting-lite-pull-commit-ignored-after-replay | The report. Untested guess: polled but uncommitted messages have left the buffer too, so a stale report could still pass. Try it against `litePullConsumerKeepsAResetUntilItHasPolledTheReplay` first |
-| remoting-pull-consumer-commit-rewinds-to-zero | No time window |
-| outside-remoting-vip-channel-fails | The second connection is identified by a report, which lacks the client id in the request's direction; match it by the start timestamp and host |
-| remoting-recreated-topic-skipped | Give every new topic the base of its creation time, in its metadata. That deletes the table of names, but gives all topics large offsets, so it needs the next row first |
-| remoting-offset-range-below-base-omits-messages | Ask each declared pull consumer for its class. Before a heartbeat the request names no group, so this stays open then |
-| The starts (remoting-new-group-skips-without-first-heartbeat, the broadcast cases) | Not positions of a subscription. They need the client's start time, and stay in `FirstOffsets` and `BroadcastStarts` |
+| Ask the client's report for its stale offsets and its class | The report has side effects; see above |
+| Every pull of a client that is behind is moved | A tool that never commits could not read in a group that was ever reset |
+| Every pull consumer drops the ranges | A reset of one key, or a redelivery, would replay all keys |
+| Only a current client drops them | One that is behind would replay part of a key without a command |
+| Remove `skips` below the watermark | A commit just below a dead letter passes it. The client repeats that commit, which would rewind to the dead letter |
+| Delete the 5-minute exception without a replacement | A consumer with its own offsets would be moved at each start, forever. `replayEndOffset` replaces it: an offset above it skips no replay |
+| A change number in each delivery stream | Not needed: a refused commit makes the next pull ask |
 
-## Steps, each whole
+`QueuePositionModelTest` runs models of the three clients against the table, with lost responses, reconnections and reordered commits. It found two faults that the old code had too:
+a seek backward just before a reset let a prefetched message's commit skip the replay, and a consumer that was behind replayed part of a key until it was moved. 50,000 seeds of each workload then passed.
 
-1. Put consumers into `simulation.stock`, with the three clients' rules above and a checker for the invariant. That needs `OffsetService` and `PullService` without `RemotingRequest`.
-2. `skips`, ranges that survive commits, and the logged drop. Delete `queriedProgress`, `awaitsProgress` and `continueSkipping`.
-3. `change` and `clients`, with the table as a pure class in apply. Delete `ClientOffsets`, `recordSeek`, `confirmSeek` and `pauseReplay`. Below format version 4, apply keeps the old rules.
-4. The VIP channel, then the bases.
+## Cost
+
+One round trip to the leader for a connection's first pull of a queue, for each seek, and for each pull before the end of the ranges. One command for each move and each confirmation.
+Below format version 4, a reset through the consumer's own node now prevails over a running consumer's seek, as all other changes did.
+
+## Remaining work
+
+- The stale offsets and the count of repeated seeks come from the connection. If a lite-pull consumer seeks backward, reconnects and is reset before its next report, a prefetched message's commit counts until the next one replaces it.
+- Two changes within one report interval join their stale offsets. A pull consumer's commits are then ignored until its replay has passed them all.
+- `ClientOffsets` still holds starts, moves of broadcast consumers and of earlier epochs, and the mark of a refused commit. The pause of a replay keeps its 20 s limit.
+- The [VIP channel](bugs/outside-remoting-vip-channel-fails.md) needs an identity for its second connection.
+- `simulation.stock` has no consumers. That needs `OffsetService` and `PullService` without `RemotingRequest`; the model test imitates `PullResolver` instead of running it.

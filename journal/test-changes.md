@@ -441,3 +441,4 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | `StaleChangeScenarioTest#staleResetDoesNotUndoALaterOne`, `#staleResetOfAMovedQueueDoesNotUndoALaterOne`, `ResetFaultScenarioTest` | A reset is no longer a `CHANGE_PROGRESS` of the client. The same assertions now follow a late `RUN_PROGRESS_STEP` or `RESET_SUBSCRIPTION`, at format version 4; `#resetIsRefusedDuringARollingUpgrade` covers version 3 |
 | The simulator's `Operator` | After a failed call that may have started an operation, it runs an empty reset before anything else, because that operation can now finish later |
 | `PartialSubscriptionScenarioTest#resetCoversAGroupThatLacksTheSubscription` | The reset starts during the partition and completes after it, because its steps now come from the controller |
+| `SelfAssignmentTest#commitInsideAnAcknowledgedRangeDoesNotSkipItsRemainder`, `#pullConsumerNeedsNoStartFiveMinutesAfterAReset` | They run at format version 3, whose rules they state. At version 4, `#replayDropsTheRangesButNoSkipBeforeItIsServed`, `OffsetSequenceTest#litePullConsumerOmitsAcknowledgedRangesUntilItSeeks` and `#pullConsumerNeedsNoStartOnceTheReplayIsCommitted` check the same promises |

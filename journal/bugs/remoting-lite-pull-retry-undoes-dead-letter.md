@@ -6,4 +6,4 @@
 - **Fix:** A seek never overrides a move that follows a refused commit, which is how a node learns of `dead-letter add`. It still overrides a `resetOffsetByTime` through the same node, which an operator can repeat.
 - **Test:** `PullConsumerSeekTest#seekDoesNotUndoADeadLetter` failed without the fix.
 - **Elsewhere:** A native reset past a failing message is noticed in the same way, and also prevails.
-- **Cost:** A reset by the `pomelo` command, or through another node, again undoes a later seek, also after the node has noticed it.
+- **Cost:** Until the log [stored each change's cause](../remoting-positions.md), a reset by the `pomelo` command or through another node again undid a later seek.

@@ -11,4 +11,4 @@
   after a reset counts only if its client has a start. A connection's first pull below the group's offset is such a start, once the reset is confirmed.
 - **Elsewhere:** A commit that awaits its response is the application's choice, and still counts.
 - **Cost:** One request to the leader at a pull consumer's first pull of a queue, unless it has queried the group's offset.
-- **Remaining case:** Five minutes after the confirmation, any pull consumer's commit counts, as it always does in RocketMQ.
+- **Third case:** Five minutes after the confirmation, any pull consumer's commit counted. From format version 4, [no time window applies](../remoting-positions.md) (`SelfAssignmentTest#pullConsumerNeedsNoStartOnceTheReplayIsCommitted`).

@@ -6,5 +6,6 @@
 - **Fix:** Only push consumers, which cannot seek, omit the ranges, unless an operator has changed the queue's progress. A tool's commit at the watermark drops them. That needs format version 3, so `GET_OFFSETS` returns no ranges below it.
 - **Test:** `PullConsumerSeekTest#seekReplaysWhatANativeConsumerHasAcknowledged` and `SelfAssignmentTest#onlyAToolsCommitAtTheWatermarkDropsTheAcknowledgedRanges` failed without the fix.
 - **Elsewhere:** `resetOffsetByTime` already dropped the ranges.
-- **Cost:** The earlier fix no longer covers pull and lite-pull consumers, or format version 2.
-- **Remaining case, by reading:** While the queue requires confirmation of a reset or of `dead-letter add`, a pull consumer's seek to exactly the watermark still omits the ranges.
+- **Second case:** After a reset or `dead-letter add`, a seek to exactly the watermark still omitted the ranges. Now a pull that follows a range query never resumes, and a lite-pull seek omits nothing
+  (`OffsetSequenceTest#seekToTheGroupsOffsetOmitsNothingAfterADeadLetter`; [design](../remoting-positions.md)).
+- **Cost:** A seek makes the ranges unacknowledged. `DefaultMQPullConsumer` still omits the operator's dead letters above the watermark, because its retry and its replay are the same request.
