@@ -12,7 +12,11 @@
 - **Failed attempt:** Without that limit, an offset from between two restores of one backup replayed the queue
   (`RestoreTest#consumerWithItsOwnOffsetsSkipsAndRepeatsNothing`). An offset further below the base therefore still continues at the first message since the restore.
 - **Cost:** In a topic with a base, a pull consumer's range query takes one more round trip until its first heartbeat.
-- **Open:** In such a topic, `maxOffset - minOffset` is not the message count for any other pull consumer, including `consumeMessage -g`.
-  `StoredOffsetTest#offsetRangeOfAPullConsumerIsTheMessageCount` is expected to fail. `DefaultLitePullConsumerImpl.seek` refuses an offset below the minimum,
-  so a minimum with the base would refuse every offset stored before a restore. Its query equals that of `DefaultMQPullConsumer.minOffset`.
-  No attempt was made to tell the two classes apart in another way.
+- **Second fix:** Only a lite pull has flag 16. Once each of a connection's pull consumers has pulled without it, the minimum has its base (`StoredOffsetTest#offsetRangeOfARunningPullConsumerIsTheMessageCount`).
+- **Open:** Before a pull consumer's first heartbeat and pull, as for `consumeMessage -g`, `maxOffset - minOffset` is not the message count.
+  `StoredOffsetTest#offsetRangeOfAPullConsumerIsTheMessageCount` is expected to fail. In 5.5.1's source, no answer is right for both classes, and nothing tells them apart:
+  - `DefaultLitePullConsumerImpl.seek` refuses an offset below the minimum, so a minimum with the base would refuse every offset stored before a restore.
+  - Both classes query through `MQAdminImpl.minOffset`, which names no group. Their heartbeats have the same consume type, and without subscriptions the same content.
+  - Each request to a client needs a group's name, which is unknown until a heartbeat, for up to 30 s.
+  - After that, request 221 is empty for both. Request 307 differs, but a lite-pull consumer answers it with `readOffset(MEMORY_FIRST_THEN_STORE)` for each assigned queue. That stores the
+    group's offset in the client, whose timer commits it: a reader that never commits would hold back retention, or rewind its group.

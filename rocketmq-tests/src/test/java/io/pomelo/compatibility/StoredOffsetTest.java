@@ -105,6 +105,20 @@ class StoredOffsetTest extends Scenario {
     assertOffsetRangeIsMessageCount(group);
   }
 
+  @Test
+  void offsetRangeOfARunningPullConsumerIsTheMessageCount() throws Exception {
+    List<String> bodies = recreateTopic("new", 5);
+    DefaultMQPullConsumer consumer = startPullConsumer(group);
+
+    // The node knows the consumer's class from its first pull after a heartbeat.
+    awaitAssertion(
+        () -> {
+          consumer.pull(queue, "*", 0, 1);
+          assertThat(consumer.maxOffset(queue) - consumer.minOffset(queue))
+              .isEqualTo(bodies.size());
+        });
+  }
+
   private void assertOffsetRangeIsMessageCount(String consumerGroup) throws Exception {
     List<String> bodies = recreateTopic("new", 5);
     DefaultMQPullConsumer consumer = startPullConsumer(consumerGroup);

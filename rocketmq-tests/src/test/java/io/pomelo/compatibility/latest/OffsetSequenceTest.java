@@ -1268,11 +1268,15 @@ class OffsetSequenceTest extends Scenario {
     acknowledgeAllButFailingMessages();
     sendHeartbeat(PUSH, CLUSTERING);
     assertThat(queryOffset(consumer)).isEqualTo("0");
+    RemotingCommand response =
+        invokeOnQueue(
+            consumer, RequestCode.PULL_MESSAGE, Map.of("queueOffset", 0, "maxMsgNums", 1));
+    assertThat(response.getExtFields()).containsEntry("nextBeginOffset", "2");
     commitOffset(1);
 
     moveToNode(1, PUSH);
 
-    assertThat(pullBodies(1)).containsExactly("failing-2");
+    assertThat(pullBodies(2)).containsExactly("failing-2");
   }
 
   @Test

@@ -449,7 +449,7 @@ final class OffsetService {
   /**
    * A lite-pull consumer refuses to seek below the minimum, so its minimum includes the offsets of
    * all earlier epochs. Any pull consumer marks its requests with {@code ReqT} from version 4.9.4.
-   * Tools never seek, and count messages by the range.
+   * Tools and other pull consumers never seek, and count messages by the range.
    */
   private static CompletableFuture<Long> selectMinOffsetBase(
       RemotingRequest request, ClientSession session, long base) {
@@ -457,7 +457,9 @@ final class OffsetService {
         !session.getConsumers().stream().allMatch(ConsumerData::isPushConsumer);
     if (hasPullConsumer) {
       return CompletableFuture.completedFuture(
-          session.findConsumer(TOOLS_GROUP) == null ? 0 : base);
+          session.findConsumer(TOOLS_GROUP) == null && session.mayHaveLitePullConsumer()
+              ? 0
+              : base);
     }
     // A tool's query usually precedes its first heartbeat.
     return base == 0 || request.getString("ReqT", "").isEmpty()

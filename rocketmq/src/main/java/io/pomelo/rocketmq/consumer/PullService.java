@@ -218,6 +218,9 @@ final class PullService {
     Origin origin =
         new Origin(
             pull.getSession(), pull.getGroup(), pull.getQueue(), request.getHeader().opaque());
+    if (!pull.isFromPushConsumer()) {
+      pull.getSession().recordPullKind(pull.getGroup(), pull.isLitePull());
+    }
     PullResolver.Arrival arrival = resolver.recordArrival(pull, origin);
     offsets.getTracker().recordPull(pull, origin, hasCommit ? commitOffset : -1);
     if (movesClient) {

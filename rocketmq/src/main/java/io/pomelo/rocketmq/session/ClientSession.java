@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** What the client on one connection has declared. */
@@ -26,8 +25,9 @@ public final class ClientSession {
   private final RemotingConnection connection;
   private final Map<String, ConsumerData> consumersByGroup = new HashMap<>();
   private final Map<String, PomeloException> denialsByGroup = new HashMap<>();
+  private final Set<String> nonSeekingGroups = new HashSet<>();
   private final Set<String> producerGroups = new HashSet<>();
-  private final long connectionId = ThreadLocalRandom.current().nextLong();
+  private final long connectionId;
   private final Map<String, Map<String, Long>> subscriptionTimesByGroup = new HashMap<>();
   private final Map<String, Long> layoutVersionsByTopic = new HashMap<>();
   private final Map<String, String> namespacesByGroup = new HashMap<>();
@@ -39,7 +39,8 @@ public final class ClientSession {
   private int version;
   private Principal principal;
 
-  ClientSession(RemotingConnection connection, Principal principal) {
+  ClientSession(RemotingConnection connection, Principal principal, long connectionId) {
+    this.connectionId = connectionId;
     this.principal = principal;
     this.connection = connection;
   }
@@ -157,6 +158,25 @@ public final class ClientSession {
   /** Returns the client's consumer in a group of which it is a member. */
   public ConsumerData getConsumer(String group) {
     return Objects.requireNonNull(findConsumer(group));
+  }
+
+  /**
+   * A heartbeat does not show whether a pull consumer is a lite one, but each of its pulls does.
+   */
+  public void recordPullKind(String group, boolean isLitePull) {
+    if (isLitePull) {
+      nonSeekingGroups.remove(group);
+    } else if (consumersByGroup.containsKey(group) && nonSeekingGroups.add(group)) {
+      nonSeekingGroups.retainAll(consumersByGroup.keySet());
+    }
+  }
+
+  /** Returns whether one of the declared consumers may be a lite-pull consumer. */
+  public boolean mayHaveLitePullConsumer() {
+    return getConsumers().stream()
+        .anyMatch(
+            consumer ->
+                !consumer.isPushConsumer() && !nonSeekingGroups.contains(consumer.groupName()));
   }
 
   public Collection<ConsumerData> getConsumers() {

@@ -258,7 +258,8 @@ public final class SessionRegistry {
   }
 
   private ClientSession addSession(RemotingConnection connection, Principal principal) {
-    ClientSession session = new ClientSession(connection, principal);
+    ClientSession session =
+        new ClientSession(connection, principal, gateway.getRuntime().getRandom().nextLong());
     sessions.put(connection, session);
     connection.addCloseListener(
         () -> {

@@ -37,6 +37,7 @@ import java.util.function.Consumer;
  * The system property {@code scenario.seed} selects another interleaving.
  */
 final class Scenario {
+  private static final long SEED = Long.getLong("scenario.seed", 1);
   private static final int KIBIBYTE = 1 << 10;
   private static final int MEBIBYTE = 1 << 20;
   private static final BrokerOptions BROKER_OPTIONS = new BrokerOptions(64 * MEBIBYTE, 1L << 30);
@@ -66,7 +67,7 @@ final class Scenario {
           /* retention= */ Duration.ofSeconds(1));
 
   private final StringWriter trace = new StringWriter();
-  final Kernel kernel = new Kernel(Long.getLong("scenario.seed", 1), new PrintWriter(trace));
+  final Kernel kernel;
   final SimulatedCluster cluster;
   final SimulatedWorkload workload;
   private final Simulation simulation;
@@ -80,14 +81,16 @@ final class Scenario {
   }
 
   Scenario(int groupCount, BrokerOptions brokerOptions, ReplicaOptions brokerReplicaOptions) {
-    this(groupCount, brokerOptions, brokerReplicaOptions, FormatVersion.CURRENT);
+    this(groupCount, brokerOptions, brokerReplicaOptions, FormatVersion.CURRENT, SEED);
   }
 
   private Scenario(
       int groupCount,
       BrokerOptions brokerOptions,
       ReplicaOptions brokerReplicaOptions,
-      int formatVersion) {
+      int formatVersion,
+      long seed) {
+    kernel = new Kernel(seed, new PrintWriter(trace));
     ReplicaLimits limits = new ReplicaLimits(brokerOptions, brokerReplicaOptions, REPLICA_OPTIONS);
     simulation =
         new Simulation(
@@ -107,7 +110,11 @@ final class Scenario {
   }
 
   static Scenario startAtFormatVersion(int formatVersion, int groupCount) {
-    return new Scenario(groupCount, BROKER_OPTIONS, REPLICA_OPTIONS, formatVersion);
+    return startWithSeed(SEED, formatVersion, groupCount);
+  }
+
+  static Scenario startWithSeed(long seed, int formatVersion, int groupCount) {
+    return new Scenario(groupCount, BROKER_OPTIONS, REPLICA_OPTIONS, formatVersion, seed);
   }
 
   void runForMs(long durationMs) {
