@@ -212,7 +212,7 @@ final class PullResolver {
     Position position = tracker.getPosition(pull);
     State state = tracker.findState(origin);
     if (response.isMoved()) {
-      pull.moveTo(response.watermark());
+      pull.moveTo(response.progress().watermark());
       position.cursor.clearAnswer();
       position.skippedFromOffset = -1;
       if (state instanceof Replaying || state instanceof Refused) {
@@ -230,7 +230,7 @@ final class PullResolver {
           origin,
           new Replaying(response.staleOffsets(), origin.source().sequence(), /* isLogged= */ true));
     }
-    servePull(pull, origin, history, new QueueProgress(0, response.omittedRanges()));
+    servePull(pull, origin, history, new QueueProgress(0, response.progress().ranges()));
   }
 
   /**

@@ -192,8 +192,7 @@ record QueuePosition(
         dropped,
         new ResolvePullResponse(
             false,
-            dropped.progress.watermark(),
-            omittedRanges,
+            new QueueProgress(dropped.progress.watermark(), omittedRanges),
             client == null ? StaleOffsets.NONE : client.staleOffsets()));
   }
 
@@ -207,7 +206,9 @@ record QueuePosition(
 
   private Resolution createMove() {
     return new Resolution(
-        this, new ResolvePullResponse(true, progress.watermark(), List.of(), StaleOffsets.NONE));
+        this,
+        new ResolvePullResponse(
+            true, new QueueProgress(progress.watermark(), List.of()), StaleOffsets.NONE));
   }
 
   /** A client can start before its first heartbeat has identified it. */

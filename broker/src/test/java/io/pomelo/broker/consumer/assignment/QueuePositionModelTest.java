@@ -339,14 +339,14 @@ class QueuePositionModelTest {
       } else if (!resolution.response().isMoved()) {
         boolean isSeek =
             offsetSource == OffsetSource.SEEK || offsetSource == OffsetSource.FIRST_SEEK;
-        receiveMessages(new QueueProgress(0, resolution.response().omittedRanges()), isSeek);
+        receiveMessages(new QueueProgress(0, resolution.response().progress().ranges()), isSeek);
       } else if (consumer.kind == ConsumerKind.PUSH) {
         consumer.buffer.clear();
         consumer.pullOffset = -1;
-        consumer.commitOffset = resolution.response().watermark();
+        consumer.commitOffset = resolution.response().progress().watermark();
       } else {
         connection.responseOffset = consumer.pullOffset;
-        consumer.pullOffset = resolution.response().watermark();
+        consumer.pullOffset = resolution.response().progress().watermark();
       }
     }
 

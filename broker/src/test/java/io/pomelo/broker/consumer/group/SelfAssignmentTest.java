@@ -288,9 +288,10 @@ class SelfAssignmentTest {
     fixture.restart();
     OffsetRange skip = new OffsetRange(3, 4);
 
-    assertThat(resolvePull(1, ConsumerKind.PUSH, 0, false).omittedRanges())
+    assertThat(resolvePull(1, ConsumerKind.PUSH, 0, false).progress().ranges())
         .containsExactly(new OffsetRange(1, 2), skip);
-    assertThat(resolvePull(1, ConsumerKind.PULL, 0, false).omittedRanges()).containsExactly(skip);
+    assertThat(resolvePull(1, ConsumerKind.PULL, 0, false).progress().ranges())
+        .containsExactly(skip);
     assertThat(getProgress()).isEqualTo(new QueueProgress(0, List.of(skip)));
   }
 
