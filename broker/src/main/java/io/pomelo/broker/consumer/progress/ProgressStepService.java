@@ -117,7 +117,8 @@ public final class ProgressStepService {
       outcome = verdict;
       try {
         if (verdict.isSuccess()) {
-          editor.changeProgress(step.change(), renewsAssignments, visiblePositions);
+          editor.changeProgress(
+              step.change(), renewsAssignments, visiblePositions, command.position());
         }
       } catch (PomeloException refusal) {
         if (isTransient(refusal)) {

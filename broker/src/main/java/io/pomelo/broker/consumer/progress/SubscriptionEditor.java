@@ -193,7 +193,7 @@ public final class SubscriptionEditor {
     boolean renewsAssignments = command.body().readBoolean();
     ChangeProgressRequest change = ChangeProgressRequest.decode(command.body());
     try {
-      changeProgress(change, renewsAssignments, List.of());
+      changeProgress(change, renewsAssignments, List.of(), command.position());
     } catch (PomeloException refusal) {
       command.sendError(refusal.getErrorCode(), refusal.getMessage());
       return true;
@@ -206,9 +206,13 @@ public final class SubscriptionEditor {
    * Applies {@code change}, or throws the {@link PomeloException} that refuses it.
    *
    * @param visiblePositions those of redelivered messages, which may have expired since their check
+   * @param position that of the command in the log
    */
   void changeProgress(
-      ChangeProgressRequest change, boolean renewsAssignments, List<Long> visiblePositions) {
+      ChangeProgressRequest change,
+      boolean renewsAssignments,
+      List<Long> visiblePositions,
+      long position) {
     if (state.getFormatVersion() >= FormatVersion.V3) {
       checkLayout(change.subscription(), change.layoutVersion());
       checkQueuesPresent(change);
@@ -237,7 +241,7 @@ public final class SubscriptionEditor {
                 () -> isReportedByOwner(change.subscription(), target));
       }
     }
-    recordChanges(subscription, change, command.position());
+    recordChanges(subscription, change, position);
     boolean keepsHandovers =
         change.action() != Action.RESET && state.getFormatVersion() >= FormatVersion.V3;
     progressBySlot.forEach(
