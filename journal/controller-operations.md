@@ -35,3 +35,24 @@ never after a step of a later operation on the same subject.
 | Full disk | Uses the reserved space, as commits do |
 | Mixed versions | Refused until all groups have format version 4 |
 | Kinds of client | The group applies the same change as before, so each kind restarts as before |
+
+## Node replacement
+
+The new node keeps the old node's id. A voter is a node id and a directory id, so a leader already treats the new directory as a learner,
+lets it catch up, and then removes the old voter and promotes the new one in two changes. The operation adds what had no owner: the
+checks, now made by the controller itself; one replacement of a group at a time; and the rollback. A node registry can start it with a spare's
+addresses alone, once it has given the spare that node id and group id.
+
+A fourth member with its own node id would allow the promotion before the removal. That matters only while the old node still runs, which a
+replacement excludes. It was read through and not built: a restore, a cluster directory and the first voters of an added group all derive three nodes
+from a group id, so backups of such a cluster could not have been restored.
+
+| Meets | Node replacement |
+|---|---|
+| The caller dies, or the controller fails over | Finishes; the timeouts start again |
+| The group or the controller has no majority without the node | Before the publication: refused after 10 s. Later: waits |
+| The old node returns | Before the publication: refused. Later: responses go to the new address, so it neither leads nor copies |
+| The new node dies | After 5 minutes, or at once for a later replacement, the old addresses are published again |
+| Restore or promotion of the controller, removal of the group | Fails. A copy that has begun is finished by its Raft group |
+| Mixed versions | Below format version 4, the command line sends the single `UPDATE_NODE` of 0.3.0 |
+| Splits, moves, transactions, timers, clients | As for the restart of one node |

@@ -35,6 +35,7 @@ import io.pomelo.protocol.metadata.MetadataChangeResponse;
 import io.pomelo.protocol.metadata.OperationRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.RebalanceRequest;
+import io.pomelo.protocol.metadata.ReplaceNodeRequest;
 import io.pomelo.protocol.metadata.ResetSubscriptionRequest;
 import io.pomelo.protocol.metadata.SetGroupStatusRequest;
 import io.pomelo.protocol.metadata.Topology;
@@ -265,7 +266,14 @@ public final class Controller implements StateMachine, RequestHandler {
             && Objects.requireNonNullElse(alter.minRetentionMs(), 0L) > 0)) {
       checkMinRetentionSupport();
     }
-    if (change instanceof OperationRequest) {
+    if (change instanceof ReplaceNodeRequest) {
+      // It sends no step to a group, and must not wait for one that is down.
+      if (log.getFormatVersion() < FormatVersion.V4) {
+        throw new PomeloException(
+            ErrorCode.UNSUPPORTED_REQUEST,
+            "the operation needs format version 4 in the controller");
+      }
+    } else if (change instanceof OperationRequest) {
       Objects.requireNonNull(driver).getReassignments().checkUpgraded("the operation");
     }
     if (change instanceof RaiseQueueCountRequest raise) {
@@ -402,6 +410,7 @@ public final class Controller implements StateMachine, RequestHandler {
       case ADD_GROUP -> AddGroupRequest.decode(body);
       case ABANDON_GROUPS -> AbandonGroupsRequest.decode(body);
       case REBALANCE -> RebalanceRequest.decode(body);
+      case REPLACE_NODE -> ReplaceNodeRequest.decode(body);
       case RESET_SUBSCRIPTION -> ResetSubscriptionRequest.decode(body);
       case SET_GROUP_STATUS -> SetGroupStatusRequest.decode(body);
       default ->

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
     name = "replace-node",
     description = {
       "Replace a stopped or lost node by a running, empty one with the same node-id.",
-      "Returns when the new node has copied the data and votes. Repeating the command is safe."
+      "Returns when the new node has copied the data and votes. The controller finishes the replacement if the command is interrupted."
     })
 final class ClusterReplaceNodeCommand implements Callable<Integer> {
   @Mixin private final ClusterSelector cluster = new ClusterSelector();

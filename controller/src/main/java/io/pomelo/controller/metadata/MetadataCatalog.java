@@ -24,12 +24,14 @@ import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.OperationRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.RebalanceRequest;
+import io.pomelo.protocol.metadata.ReplaceNodeRequest;
 import io.pomelo.protocol.metadata.ResetSubscriptionRequest;
 import io.pomelo.protocol.metadata.SetGroupStatusRequest;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.metadata.UnconfirmedSeal;
 import io.pomelo.protocol.metadata.UpdateNodeRequest;
+import io.pomelo.protocol.operation.Outcome;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -296,7 +298,23 @@ public final class MetadataCatalog implements Encodable {
     }
   }
 
+  /**
+   * Applies {@code update} unless it is outdated. A refusal of its addresses ends the operation.
+   */
   public void applyOperationUpdate(OperationUpdate update) {
+    if (!operations.isCurrent(update.baseStepId())) {
+      return;
+    }
+    try {
+      if (update.node() != null) {
+        metadata = topologyEditor.updateNode(metadata, update.node());
+      }
+    } catch (PomeloException refusal) {
+      operations.applyUpdate(
+          new OperationUpdate(
+              update.baseStepId(), 0, new byte[0], Outcome.fromFailure(refusal), null));
+      return;
+    }
     operations.applyUpdate(update);
   }
 
@@ -377,6 +395,9 @@ public final class MetadataCatalog implements Encodable {
 
   private ClusterMetadata startOperation(OperationRequest request) {
     switch (request) {
+      case ReplaceNodeRequest replacement -> {
+        var _ = topologyEditor.updateNode(metadata, replacement.node());
+      }
       case ResetSubscriptionRequest reset ->
           UnconvertedQueues.checkNone(reset.getTopic(metadata), "a reset");
     }

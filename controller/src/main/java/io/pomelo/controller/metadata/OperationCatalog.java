@@ -14,6 +14,7 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -88,13 +89,15 @@ public final class OperationCatalog {
         operationId, new Operation(new StepId(slot, operationId, 0), request, 0, new byte[0]));
   }
 
-  /** Returns the updated operation, or null if {@code update} is outdated. */
-  @Nullable Operation applyUpdate(OperationUpdate update) {
+  boolean isCurrent(StepId stepId) {
+    Operation operation = operationsById.get(stepId.operationId());
+    return operation != null && operation.stepId().equals(stepId);
+  }
+
+  /** The base of {@code update} must be {@linkplain #isCurrent current}. */
+  void applyUpdate(OperationUpdate update) {
     StepId base = update.baseStepId();
-    Operation current = operationsById.get(base.operationId());
-    if (current == null || !current.stepId().equals(base)) {
-      return null;
-    }
+    Operation current = Objects.requireNonNull(operationsById.get(base.operationId()));
     Operation next =
         new Operation(
             new StepId(base.slot(), base.operationId(), base.revision() + 1),
@@ -110,6 +113,5 @@ public final class OperationCatalog {
         endedById.pollFirstEntry();
       }
     }
-    return next;
   }
 }

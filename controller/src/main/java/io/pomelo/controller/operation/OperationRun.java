@@ -13,6 +13,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.operation.Outcome;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
 final class OperationRun {
   private static final Logger LOGGER = LoggerFactory.getLogger(OperationRun.class);
 
-  private interface Wait {
+  interface Wait {
     /** Returns the continuation once the wait has ended. */
     @Nullable Runnable poll(NodeRequestSender sender);
 
@@ -81,6 +82,10 @@ final class OperationRun {
       currentWait = null;
       continuation.run();
     }
+  }
+
+  void beginWait(Wait wait) {
+    currentWait = wait;
   }
 
   void awaitCondition(String cause, BooleanSupplier condition, Runnable continuation) {
@@ -143,29 +148,40 @@ final class OperationRun {
   }
 
   void saveProgress(int completedCount, Encodable progress) {
-    ByteBuf buffer = Unpooled.buffer();
-    progress.encode(buffer);
-    proposeUpdate(completedCount, ByteBufUtil.getBytes(buffer), null);
+    proposeUpdate(completedCount, progress, null, null);
   }
 
   void succeed(String result) {
     proposeUpdate(
-        operation.request().countItems(), new byte[0], new Outcome(ErrorCode.NONE, result));
+        operation.request().countItems(),
+        Encodable.EMPTY,
+        new Outcome(ErrorCode.NONE, result),
+        null);
   }
 
   void fail(int completedCount, Outcome failure) {
-    LOGGER.warn(
-        "Operation {} of {} has failed: {}",
-        operation.getId(),
-        operation.request().describeSubject(),
-        failure.message());
-    proposeUpdate(completedCount, new byte[0], failure);
+    proposeUpdate(completedCount, Encodable.EMPTY, failure, null);
   }
 
-  private void proposeUpdate(int completedCount, byte[] progress, @Nullable Outcome outcome) {
+  /** The parameters are those of an {@link OperationUpdate}. */
+  void proposeUpdate(
+      int completedCount,
+      Encodable progress,
+      @Nullable Outcome outcome,
+      @Nullable NodeMetadata node) {
+    if (outcome != null && !outcome.isSuccess()) {
+      LOGGER.warn(
+          "Operation {} of {} has failed: {}",
+          operation.getId(),
+          operation.request().describeSubject(),
+          outcome.message());
+    }
+    ByteBuf buffer = Unpooled.buffer();
+    progress.encode(buffer);
     proposer.proposeCommand(
         OperationUpdate.COMMAND_TYPE,
-        new OperationUpdate(operation.stepId(), completedCount, progress, outcome));
+        new OperationUpdate(
+            operation.stepId(), completedCount, ByteBufUtil.getBytes(buffer), outcome, node));
   }
 
   private final class GroupCall implements Wait {

@@ -8,6 +8,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.metadata.OperationRequest;
+import io.pomelo.protocol.metadata.ReplaceNodeRequest;
 import io.pomelo.protocol.metadata.ResetSubscriptionRequest;
 import io.pomelo.protocol.operation.DescribeOperationsRequest;
 import io.pomelo.protocol.operation.OperationStatus;
@@ -99,6 +100,8 @@ public final class OperationScheduler {
       return run;
     }
     switch (operation.request()) {
+      case ReplaceNodeRequest replacement ->
+          new ReplacementRunner(run, replacement.node(), catalog.getOperations(), clock).resume();
       case ResetSubscriptionRequest reset -> new ResetRunner(run, reset).resume();
     }
     return run;

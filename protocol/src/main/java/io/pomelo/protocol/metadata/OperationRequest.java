@@ -9,10 +9,11 @@ import java.util.List;
  * response is the operation's id. It needs format version 4.
  */
 public sealed interface OperationRequest extends MetadataChangeRequest
-    permits ResetSubscriptionRequest {
+    permits ResetSubscriptionRequest, ReplaceNodeRequest {
   /** The position in {@link #KINDS} is the wire value. */
   enum Kind {
-    RESET
+    RESET,
+    NODE_REPLACEMENT
   }
 
   List<Kind> KINDS = List.of(Kind.values());
@@ -21,6 +22,7 @@ public sealed interface OperationRequest extends MetadataChangeRequest
   static OperationRequest decodeWithKind(ByteBuf source) {
     return switch (Wire.readEnum(source, KINDS)) {
       case RESET -> ResetSubscriptionRequest.decode(source);
+      case NODE_REPLACEMENT -> ReplaceNodeRequest.decode(source);
     };
   }
 

@@ -1,11 +1,15 @@
 package io.pomelo.server.admin;
 
+import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.MetadataChangeResponse;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.OperationIds;
+import io.pomelo.protocol.metadata.ReplaceNodeRequest;
 import io.pomelo.protocol.metadata.TopicSelection;
 import io.pomelo.protocol.metadata.UpdateNodeRequest;
 import io.pomelo.protocol.metadata.WatchMetadataRequest;
@@ -14,6 +18,9 @@ import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.protocol.operation.DescribeOperationsRequest;
+import io.pomelo.protocol.operation.OperationStatus;
+import io.pomelo.protocol.operation.Outcome;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.support.Retries;
 import java.io.IOException;
@@ -22,19 +29,23 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces a node by an empty one with the same id, usually on another machine. Only the address
- * needs an operation: the node's group, and the controller if the node hosts it, rebuild and
- * promote any empty directory that they find there. Repeating an interrupted replacement is
- * therefore safe.
+ * Asks the controller to replace a node by an empty one with the same id, and waits. Only another
+ * address needs an operation: the node's group, and the controller if the node hosts it, rebuild
+ * and promote any empty directory that they find at the published one.
  */
 public final class NodeReplacement {
   private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final long NO_OPERATION = -1;
+
   private final ClusterView view;
   private final NodeMetadata oldNode;
   private final NodeMetadata newNode;
+  private long operationId = NO_OPERATION;
+  private @Nullable NodeClient controllerLeader;
 
   private NodeReplacement(ClusterView view, NodeMetadata newNode) {
     this.view = view;
@@ -72,20 +83,23 @@ public final class NodeReplacement {
     return !oldNode.equals(newNode);
   }
 
-  /** Publishes the new address, and returns when the new node votes. */
+  /** Returns when the new node votes. The replacement continues after a timeout. */
   public NodeState replaceNode(Duration timeout) throws IOException {
     if (changesAddress()) {
-      Retries.runWithRetries(CONTROLLER_TIMEOUT, this::publishAddress);
+      Retries.runWithRetries(CONTROLLER_TIMEOUT, this::requestReplacement);
     }
     NodeClient client = view.createClient(newNode);
-    Retries.runWithRetries(timeout, () -> checkVoting(client.fetchHealth()));
+    Retries.runWithRetries(
+        timeout,
+        () -> {
+          checkOperationEnded();
+          checkVoting(client.fetchHealth());
+        });
     return NodeState.fromStatus(client.fetchStatus(false));
   }
 
-  private void publishAddress() throws IOException {
-    NodeClient leader =
-        view.createClient(
-            view.fetchGroup(ClusterView.CONTROLLER).getLeader(ClusterView.CONTROLLER));
+  private void requestReplacement() throws IOException {
+    NodeClient leader = findControllerLeader();
     WatchMetadataRequest versionQuery =
         new WatchMetadataRequest(view.plan().clusterId(), 0, 0, new TopicSelection(0, List.of()));
     long baseVersion =
@@ -93,11 +107,65 @@ public final class NodeReplacement {
                 leader.sendRequest(
                     FrameType.WATCH_METADATA, versionQuery, NodeClient.STATUS_TIMEOUT))
             .version();
-    UUID operationId = OperationIds.createId(baseVersion, ThreadLocalRandom.current().nextLong());
-    leader.sendRequest(
-        FrameType.UPDATE_NODE,
-        new UpdateNodeRequest(operationId, newNode),
-        NodeClient.STATUS_TIMEOUT);
+    UUID changeId = OperationIds.createId(baseVersion, ThreadLocalRandom.current().nextLong());
+    try {
+      operationId =
+          MetadataChangeResponse.decode(
+                  leader.sendRequest(
+                      FrameType.REPLACE_NODE,
+                      new ReplaceNodeRequest(changeId, newNode),
+                      NodeClient.STATUS_TIMEOUT))
+              .metadataVersion();
+    } catch (IOException e) {
+      if (!(e.getCause() instanceof PomeloException refusal)
+          || refusal.getErrorCode() != ErrorCode.UNSUPPORTED_REQUEST) {
+        throw e;
+      }
+      // A lost node holds its groups below format version 4, where only its address can be changed.
+      leader.sendRequest(
+          FrameType.UPDATE_NODE,
+          new UpdateNodeRequest(changeId, newNode),
+          NodeClient.STATUS_TIMEOUT);
+    }
+  }
+
+  /** Throws an IOException while the operation runs, and its failure unchecked. */
+  private void checkOperationEnded() throws IOException {
+    if (operationId == NO_OPERATION) {
+      return;
+    }
+    ByteBuf response;
+    try {
+      controllerLeader = controllerLeader == null ? findControllerLeader() : controllerLeader;
+      response =
+          controllerLeader.sendRequest(
+              FrameType.DESCRIBE_OPERATIONS,
+              new DescribeOperationsRequest(operationId, ""),
+              NodeClient.STATUS_TIMEOUT);
+    } catch (IOException e) {
+      controllerLeader = null;
+      throw e;
+    }
+    for (OperationStatus status : Wire.readList(response, OperationStatus::decode)) {
+      Outcome outcome = status.outcome();
+      if (outcome == null) {
+        throw new IOException(
+            "operation "
+                + operationId
+                + " continues in the controller, and waits for "
+                + status.waitCause());
+      }
+      if (!outcome.isSuccess()) {
+        throw new PomeloException(outcome.errorCode(), outcome.message());
+      }
+    }
+    operationId = NO_OPERATION;
+  }
+
+  /** The new node, and any other that has moved since, may have become the leader. */
+  private NodeClient findControllerLeader() throws IOException {
+    ClusterView current = view.fetchCurrentGroup(ClusterView.CONTROLLER);
+    return current.createClient(current.getLeader(ClusterView.CONTROLLER));
   }
 
   static void checkAddressChange(ClusterView view, NodeStatus newStatus) {

@@ -141,6 +141,7 @@ public final class RequestAuthorizer {
       case BOOTSTRAP,
           TRANSFER_LEADERSHIP,
           UPDATE_NODE,
+          REPLACE_NODE,
           ADD_GROUP,
           REBALANCE,
           SET_GROUP_STATUS,

@@ -31,6 +31,7 @@ public final class Machine implements SimulatedProcess.Observer {
 
   private final Kernel kernel;
   private final SimulatedCluster cluster;
+  private final int number;
   private final NodeConfig config;
   private final Host host;
   private final HostClock clock;
@@ -41,10 +42,13 @@ public final class Machine implements SimulatedProcess.Observer {
   private int restartBlockCount;
   private boolean isFetchingSnapshot;
 
-  Machine(Kernel kernel, SimulatedCluster cluster, ClusterSettings settings, int nodeId) {
+  Machine(
+      Kernel kernel, SimulatedCluster cluster, ClusterSettings settings, int nodeId, int number) {
+    this.number = number;
+    String name = "node-" + nodeId + (number == nodeId ? "" : "-" + number);
     this.kernel = kernel;
     this.cluster = cluster;
-    String name = "node-" + nodeId;
+
     BrokerOptions options = settings.limits().broker();
     config =
         new NodeConfig(
@@ -70,6 +74,11 @@ public final class Machine implements SimulatedProcess.Observer {
             kernel,
             settings.maxDiskLatencyNanos(),
             () -> cluster.getMachines().forEach(Machine::markCopiedDamage));
+  }
+
+  /** Unlike the node id, this tells a replacement from the machine that it replaces. */
+  int getNumber() {
+    return number;
   }
 
   public NodeConfig getConfig() {

@@ -153,7 +153,9 @@ public final class NodeInstance {
     SingleRequest.sendRequest(
         machine.getHost(),
         replicaThread,
-        cluster.getMachines().get(nodeId),
+        findPlan()
+            .map(plan -> cluster.resolveNode(plan.topology(), nodeId))
+            .orElse(cluster.getMachines().get(nodeId)),
         type,
         body,
         callback::onResponse,

@@ -1,6 +1,7 @@
 package io.pomelo.simulation.cluster;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.raft.config.PeerTransport;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.transport.PeerHandler;
@@ -23,7 +24,7 @@ final class PeerLinks {
   private final Machine machine;
   private final SimulatedCluster cluster;
   private final EventLoop replicaThread;
-  private final Map<Integer, Socket> socketsByNodeId = new HashMap<>();
+  private final Map<Machine, Socket> socketsByTarget = new HashMap<>();
   private @Nullable PeerHandler handler;
 
   PeerLinks(Machine machine, SimulatedCluster cluster, EventLoop replicaThread) {
@@ -39,7 +40,8 @@ final class PeerLinks {
 
   PeerTransport createTransport(PeerFrameType type) {
     return (nodeId, message) -> {
-      if (Objects.requireNonNull(getHandler().getPlan()).topology().findNode(nodeId) == null) {
+      Topology topology = Objects.requireNonNull(getHandler().getPlan()).topology();
+      if (topology.findNode(nodeId) == null) {
         message.release();
         return;
       }
@@ -50,22 +52,24 @@ final class PeerLinks {
               .buffer(1 + Integer.BYTES + message.readableBytes());
       frame
           .writeBoolean(type == PeerFrameType.BROKER_MESSAGE)
-          .writeInt(machine.getConfig().nodeId())
+          .writeInt(machine.getNumber())
           .writeBytes(message);
       message.release();
-      socketsByNodeId.computeIfAbsent(nodeId, this::openSocket).sendMessage(frame);
+      socketsByTarget
+          .computeIfAbsent(cluster.resolveNode(topology, nodeId), this::openSocket)
+          .sendMessage(frame);
     };
   }
 
-  private Socket openSocket(int nodeId) {
+  private Socket openSocket(Machine target) {
     Socket socket =
         machine
             .getHost()
             .openSocket(
-                cluster.getMachines().get(nodeId).getHost(),
+                target.getHost(),
                 Machine.PEER_PORT,
                 replicaThread,
-                _ -> new OutboundListener(nodeId));
+                _ -> new OutboundListener(target));
     socket.setTimeoutNanos(UNACKNOWLEDGED_TIMEOUT_NANOS);
     return socket;
   }
@@ -75,11 +79,11 @@ final class PeerLinks {
   }
 
   private final class OutboundListener implements Socket.Listener {
-    private final int nodeId;
+    private final Machine target;
     private boolean wasConnected;
 
-    OutboundListener(int nodeId) {
-      this.nodeId = nodeId;
+    OutboundListener(Machine target) {
+      this.target = target;
     }
 
     @Override
@@ -89,14 +93,14 @@ final class PeerLinks {
 
     @Override
     public void onMessage(ByteBuf message) {
-      throw new IllegalStateException("node " + nodeId + " sent on a connection that it accepted");
+      throw new IllegalStateException(target + " sent on a connection that it accepted");
     }
 
     @Override
     public void onClosed(String reason) {
-      socketsByNodeId.remove(nodeId);
+      socketsByTarget.remove(target);
       if (wasConnected) {
-        getHandler().onPeerDisconnected(nodeId);
+        getHandler().onPeerDisconnected(target.getConfig().nodeId());
       }
     }
   }
@@ -108,7 +112,8 @@ final class PeerLinks {
     public void onMessage(ByteBuf frame) {
       if (getHandler().getPlan() == null) {
         // A real node drops the message and asks the sender for its plan.
-        if (cluster.getTopology().findNode(machine.getConfig().nodeId()) != null) {
+        if (cluster.getTopology().findNode(machine.getConfig().nodeId()) != null
+            && cluster.getMachines().contains(machine)) {
           getHandler().acceptPlan(cluster.getPlan());
         }
         return;
@@ -116,15 +121,11 @@ final class PeerLinks {
       PeerFrameType type =
           frame.readBoolean() ? PeerFrameType.BROKER_MESSAGE : PeerFrameType.CONTROLLER_MESSAGE;
       boolean isFirstMessage = sourceNodeId == NO_NODE;
-      sourceNodeId = frame.readInt();
+      Machine source = cluster.getMachineByNumber(frame.readInt());
+      sourceNodeId = source.getConfig().nodeId();
       if (isFirstMessage) {
         // A real node asks for the plan if HELLO announces a newer topology.
-        cluster
-            .getMachines()
-            .get(sourceNodeId)
-            .findInstance()
-            .flatMap(NodeInstance::findPlan)
-            .ifPresent(getHandler()::acceptPlan);
+        source.findInstance().flatMap(NodeInstance::findPlan).ifPresent(getHandler()::acceptPlan);
       }
       getHandler().handlePeerMessage(type, sourceNodeId, frame);
     }

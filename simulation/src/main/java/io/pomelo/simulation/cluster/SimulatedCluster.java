@@ -2,10 +2,12 @@ package io.pomelo.simulation.cluster;
 
 import io.pomelo.broker.Broker;
 import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.server.NodeReplicas;
+import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.simulation.kernel.Kernel;
 import java.util.ArrayList;
@@ -28,6 +30,10 @@ public final class SimulatedCluster {
   private final Kernel kernel;
   private final ClusterSettings settings;
   private final List<Machine> machines;
+
+  /** Includes the machines whose addresses are not published. */
+  private final List<Machine> allMachines = new ArrayList<>();
+
   private final List<Integer> controllerNodeIds;
   private final List<ReplicaGroup> brokerGroups = new ArrayList<>();
   private final ReplicaGroup controllerGroup;
@@ -50,8 +56,8 @@ public final class SimulatedCluster {
     this.settings = settings;
     machines =
         IntStream.range(0, (settings.groupCount() + spareGroupCount) * GROUP_SIZE)
-            .mapToObj(nodeId -> new Machine(kernel, this, settings, nodeId))
-            .toList();
+            .mapToObj(this::createMachine)
+            .collect(Collectors.toCollection(ArrayList::new));
     for (int nodeId = 0; nodeId < machines.size(); nodeId += GROUP_SIZE) {
       List<Machine> groupMachines = machines.subList(nodeId, nodeId + GROUP_SIZE);
       brokerGroups.add(
@@ -81,6 +87,40 @@ public final class SimulatedCluster {
             instances.stream().map(instance -> instance.findDescriptor().orElseThrow()).toList(),
             controllerNodeIds);
     instances.forEach(instance -> instance.acceptPlan(getPlan()));
+  }
+
+  /**
+   * Starts an empty machine with the id of a node. It takes that node's index once it is published.
+   */
+  public Machine startReplacement(int nodeId) {
+    Machine machine = createMachine(nodeId);
+    machine.startProcess();
+    return machine;
+  }
+
+  public Machine getMachine(String hostName) {
+    return allMachines.stream()
+        .filter(machine -> machine.getHost().getName().equals(hostName))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the machine that a node with {@code topology} connects to. */
+  Machine resolveNode(Topology topology, int nodeId) {
+    NodeMetadata node = allMachines.size() == machines.size() ? null : topology.findNode(nodeId);
+    return node == null
+        ? machines.get(nodeId)
+        : getMachine(HostPort.parse(node.peerAddress()).host());
+  }
+
+  Machine getMachineByNumber(int number) {
+    return allMachines.get(number);
+  }
+
+  private Machine createMachine(int nodeId) {
+    Machine machine = new Machine(kernel, this, settings, nodeId, allMachines.size());
+    allMachines.add(machine);
+    return machine;
   }
 
   public void addObserver(ClusterObserver observer) {
@@ -225,6 +265,9 @@ public final class SimulatedCluster {
   void recordPlan(BootstrapPlan nodePlan) {
     if (registeredGroupIds.isEmpty() || nodePlan.topology().version() > getTopology().version()) {
       plan = nodePlan;
+      getTopology()
+          .nodes()
+          .forEach(node -> machines.set(node.nodeId(), resolveNode(getTopology(), node.nodeId())));
       getTopology().groups().stream().map(GroupMetadata::groupId).forEach(registeredGroupIds::add);
     }
   }

@@ -6,7 +6,6 @@ import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.Connection;
 import io.pomelo.client.runtime.ServerAddress;
 import io.pomelo.protocol.Clock;
-import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.SimulatedCluster;
 import io.pomelo.simulation.kernel.EventLoop;
 import io.pomelo.simulation.kernel.Kernel;
@@ -85,12 +84,7 @@ public final class SimulatedRuntime implements ClientRuntime {
 
   @Override
   public Connection connect(ServerAddress address, Connection.Listener listener) {
-    Host target =
-        cluster.getMachines().stream()
-            .map(Machine::getHost)
-            .filter(candidate -> candidate.getName().equals(address.host()))
-            .findFirst()
-            .orElseThrow();
+    Host target = cluster.getMachine(address.host()).getHost();
     return new SocketConnection(
         host.openSocket(target, address.port(), eventLoop, _ -> new ListenerAdapter(listener)));
   }
