@@ -21,6 +21,7 @@ import io.pomelo.broker.inspection.KeyUsageTracker;
 import io.pomelo.broker.inspection.LoadService;
 import io.pomelo.broker.memory.MemoryBudgets;
 import io.pomelo.broker.migration.SealMigration;
+import io.pomelo.broker.move.ImportThrottle;
 import io.pomelo.broker.move.MoveService;
 import io.pomelo.broker.producer.ProducerService;
 import io.pomelo.broker.producer.SessionTable;
@@ -169,7 +170,7 @@ public final class Broker implements StateMachine, RequestHandler {
     consumers = new ConsumerService(context, checkpoint, queues, backlog);
     new NewConsumerMarks().registerHandlers(dispatcher);
     SubscriptionMover subscriptionMover = new SubscriptionMover(context, consumers);
-    migration = new SealMigration(context, queues, transactions, timers, consumers);
+
     sessions = new SessionTable(context, checkpoint, transactions);
 
     liveRecords = new LiveRecords(dispatcher, transactions, timers, queues, compacted);
@@ -184,6 +185,15 @@ public final class Broker implements StateMachine, RequestHandler {
                     || backlog.computeGroupDelayMs() > MAX_HISTORY_COPY_DELAY_MS,
             () ->
                 Math.min(timers.getLowestPendingPosition(), transactions.getLowestHeldPosition()));
+    migration =
+        new SealMigration(
+            context,
+            checkpoint,
+            queues,
+            transactions,
+            consumers,
+            history.getReader(),
+            new ImportThrottle(diskUsage, backlog));
     AttemptHistory attempts =
         new AttemptHistory(context, checkpoint, queues, transactions, ownerSearches);
     SequencedMap<String, MoveParticipant> participants = new LinkedHashMap<>();
@@ -311,6 +321,10 @@ public final class Broker implements StateMachine, RequestHandler {
 
   public MemoryBudgets getBudgets() {
     return budgets;
+  }
+
+  public LiveRecords getLiveRecords() {
+    return liveRecords;
   }
 
   public HistoryService getHistory() {

@@ -237,14 +237,19 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
    * Kills the broker, restores the last checkpoint, replays the log and makes the broker leader.
    */
   public void restart() {
+    restartAsFollower();
+    setLeader(true);
+    runUntilIdle();
+  }
+
+  /** Like {@link #restart}, without the new leadership. */
+  public void restartAsFollower() {
     setLeader(false);
     broker.close();
     executors.discardAll();
     log.rewindTo(checkpointPosition);
     broker = openBroker();
     broker.getPeers().setSender(sender);
-    runUntilIdle();
-    setLeader(true);
     runUntilIdle();
   }
 

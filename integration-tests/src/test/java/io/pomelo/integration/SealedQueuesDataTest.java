@@ -12,7 +12,6 @@ import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ReceivedMessage;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.server.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,7 +81,6 @@ class SealedQueuesDataTest {
 
   @Test
   @Order(1)
-  @ExpectedFailure(bug = "upgrade-sealed-queues-not-converted", message = "sealed ranges of orders")
   void noSealedQueueRemains() {
     await()
         .atMost(CONVERSION_TIMEOUT)

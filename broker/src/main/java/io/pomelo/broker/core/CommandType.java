@@ -90,6 +90,21 @@ public final class CommandType {
   /** The body is an OwnerRequest. */
   public static final int REPORT_OWNED_ATTEMPTS = 189;
 
+  /** The body is the i32 id of a topic with sealed queues. */
+  public static final int REDIRECT_QUEUES = 190;
+
+  /** The body is the i32 topic id. */
+  public static final int BEGIN_MERGE = 191;
+
+  /** The body is a MergePage. */
+  public static final int MERGE_PAGE = 192;
+
+  /** The body is the i64 position of the BEGIN_MERGE. */
+  public static final int FINISH_MERGE = 193;
+
+  /** The body is that of FINISH_MERGE. */
+  public static final int CANCEL_MERGE = 194;
+
   /** The body is an OldMemberGuard.Completion. */
   public static final int COMPLETE_UNOWNED_HANDOVERS = 196;
 

@@ -16,6 +16,7 @@ import io.pomelo.storage.log.ReadCallback;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /**
@@ -67,6 +68,11 @@ public final class PageReader {
         range.startOffset(),
         (int) Math.min(range.endOffset() - range.startOffset(), MessagePage.MAX_OFFSET_COUNT),
         new PageRead(queueId, range, isSelected, targetQueueId, maxBytes, callback));
+  }
+
+  /** Passes the time of each visible position to {@code onFound}, possibly before it returns. */
+  public void findVisibleTimes(long[] visiblePositions, Consumer<long[]> onFound) {
+    times.findTimes(visiblePositions, onFound);
   }
 
   private final class PageRead implements QueueIndexStore.ReadCallback {

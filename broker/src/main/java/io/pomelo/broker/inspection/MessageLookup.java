@@ -17,6 +17,7 @@ import io.pomelo.protocol.security.Privilege;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.IndexPart;
 import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.index.QueueLayout;
 import io.pomelo.storage.log.LogRangeException;
 import io.pomelo.storage.log.ReadCallback;
 import java.io.IOException;
@@ -194,11 +195,14 @@ final class MessageLookup {
     }
 
     private void scanQueue(GivenUpQueue queue, long offset) {
-      IndexPart part = indexStore.getLayout(queue.layoutId()).findPart(offset);
+      QueueLayout layout = indexStore.getLayout(queue.layoutId());
+      IndexPart part = layout.findPart(offset);
       if (part == null) {
         searchNextQueue();
       } else if (part instanceof IndexPart.Remote
-          || (part instanceof IndexPart.Imported && !isImported)) {
+          || (part instanceof IndexPart.Imported
+              && !isImported
+              && !layout.mayHaveInPrefix(position))) {
         scanQueue(queue, part.endOffset());
       } else {
         indexStore.readEntries(

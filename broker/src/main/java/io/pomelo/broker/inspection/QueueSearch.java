@@ -127,8 +127,18 @@ final class QueueSearch {
     queues.getTimeSearch().findPrefixOffset(find.queueId(), timeMs, onFound, page::sendFailure);
   }
 
-  /** Only an imported record can be in the prefix, anywhere in it. */
+  /**
+   * Only an imported record, or one that preceded a merge, can be in the prefix, anywhere in it.
+   */
   private void checkImportedFlag(RecordReader recordReader, Runnable next) {
+    if (queues
+        .getIndexStore()
+        .getLayout(find.queueId())
+        .mayHaveInPrefix(find.filter().position())) {
+      prefixStartOffset = 0;
+      next.run();
+      return;
+    }
     if (find.filter().position() >= RecordIds.NO_POSITION) {
       next.run();
       return;

@@ -123,7 +123,9 @@ final class HandoverService {
   private void addQueue(HandoverRead read, DescribeHandoverRequest query, int index) {
     int queueId = query.queueIds().get(index);
     String consumerGroup = query.consumerGroup();
-    if (queues.findTopic(queueId) == null || !queues.getSeals().isSealed(queueId)) {
+    if (queues.findTopic(queueId) == null
+        || !queues.getSeals().isSealed(queueId)
+        || queues.getMerges().isMerged(queueId)) {
       read.addState(HandoverState.COMPLETE);
       return;
     }

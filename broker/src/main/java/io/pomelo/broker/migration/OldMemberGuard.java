@@ -100,9 +100,7 @@ final class OldMemberGuard {
   /** Returns the subscriptions for whose release of an excluded queue the conversion must wait. */
   List<GrowthWait> listWaits() {
     return listGuardedSubscriptions().stream()
-        .filter(
-            subscription ->
-                streamExcludedSlots(subscription).anyMatch(slot -> hasOldOwner(subscription, slot)))
+        .filter(this::hasExcludedOwner)
         .limit(GroupReport.MAX_WAITS)
         .map(
             subscription ->
@@ -113,6 +111,18 @@ final class OldMemberGuard {
                     "the conversion of sealed queues waits until a release 0.3 consumer of consumer group '%s' has ended its running calls in their successors"
                         .formatted(subscription.getId().consumerGroup())))
         .toList();
+  }
+
+  /** Returns whether {@link #listWaits} concerns the topic. Apply may depend on the result. */
+  boolean hasExcludedOwner(int topicId) {
+    return listGuardedSubscriptions().stream()
+        .anyMatch(
+            subscription ->
+                subscription.getId().topicId() == topicId && hasExcludedOwner(subscription));
+  }
+
+  private boolean hasExcludedOwner(Subscription subscription) {
+    return streamExcludedSlots(subscription).anyMatch(slot -> hasOldOwner(subscription, slot));
   }
 
   private List<Subscription> listGuardedSubscriptions() {

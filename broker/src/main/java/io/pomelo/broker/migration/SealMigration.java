@@ -7,8 +7,9 @@ import io.pomelo.broker.consumer.state.MigrationRules;
 import io.pomelo.broker.consumer.state.Subscription;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.history.PageReader;
+import io.pomelo.broker.move.ImportThrottle;
 import io.pomelo.broker.queue.QueueTable;
-import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
@@ -19,31 +20,23 @@ import io.pomelo.protocol.consumer.LockQueuesRequest.Successor;
 import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.growth.GroupReport;
-import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.protocol.inspection.SubscriptionId;
-import java.io.IOException;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.stream.Stream;
 
-/** Connects the parts of this package to the broker, and finds the sealed queues that are empty. */
+/**
+ * Connects the parts of this package that serve sealed queues, until they are merged, to the
+ * broker.
+ */
 public final class SealMigration implements BrokerComponent, MigrationRules {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SealMigration.class);
-  private static final long MIN_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /** A pass may read millions of timers, so the pause after it is this multiple of its duration. */
-  private static final int SCAN_INTERVAL_FACTOR = 10;
-
   private final BrokerContext context;
   private final QueueTable queues;
-  private final TransactionService transactions;
-  private final TimerService timers;
-  private final ConsumerService consumers;
+  private final MergeService merges;
   private final GroupState state;
   private final SuccessorProgress successors;
   private final SuccessorGate gate;
@@ -58,26 +51,17 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
   /** Every group of a topic must refuse a start, or the others would copy its subscription. */
   private final SealedHoldMonitor startHolds;
 
-  private @Nullable SealedRangeScan scan;
-
-  /** The start of the running pass, or else the earliest start of the next. */
-  private long scanStartNanos;
-
-  private List<Integer> finishedQueueIds = List.of();
-  private List<GrowthWait> waits = List.of();
-
   public SealMigration(
       BrokerContext context,
+      Checkpoint checkpoint,
       QueueTable queues,
       TransactionService transactions,
-      TimerService timers,
-      ConsumerService consumers) {
+      ConsumerService consumers,
+      PageReader history,
+      ImportThrottle throttle) {
     this.context = context;
     this.queues = queues;
-    this.transactions = transactions;
-    this.timers = timers;
-    this.consumers = consumers;
-    scanStartNanos = context.clock().getMonotonicNanos();
+
     state = consumers.getState();
     successors = new SuccessorProgress(context.groupId(), state);
     gate = new SuccessorGate(context, state, successors);
@@ -93,6 +77,15 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
         .registerHandlers(context.dispatcher());
     new HandoverService(context, state, transactions, successors, startAligner, skippedCalls)
         .registerHandlers();
+    merges =
+        new MergeService(
+            context,
+            checkpoint,
+            transactions.getFifoMerger(),
+            state,
+            oldMembers,
+            history,
+            throttle);
     state.setMigration(this);
   }
 
@@ -185,14 +178,22 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
     suspensions.onLeadershipLost();
     startAligner.onLeadershipLost();
     gate.onLeadershipLost();
+    merges.onLeadershipLost();
+  }
+
+  @Override
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    merges.captureCheckpoint(builder);
   }
 
   public GroupReport createReport() {
     return new GroupReport(
         context.groupId(),
         inheritance.getInheritedVersion(),
-        finishedQueueIds,
-        isConverting() ? oldMembers.listWaits() : waits,
+        merges.listFinishedQueueIds(),
+        Stream.concat(oldMembers.listWaits().stream(), merges.listWaits().stream())
+            .limit(GroupReport.MAX_WAITS)
+            .toList(),
         context.memory().getBudgetBytes(),
         context.log().getFormatVersion(),
         List.of(),
@@ -201,48 +202,9 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
 
   @Override
   public void poll() {
+    merges.poll();
     if (context.log().isLeader()) {
       suspensions.expireLeases();
     }
-    if (!queues.getSeals().hasSealedQueues() || !context.log().isLeader() || isConverting()) {
-      scan = null;
-      finishedQueueIds = List.of();
-      waits = List.of();
-      return;
-    }
-    long nowNanos = context.clock().getMonotonicNanos();
-    if (scan == null && nowNanos - scanStartNanos >= 0) {
-      scan = new SealedRangeScan(context, queues, transactions, timers, consumers);
-      scanStartNanos = nowNanos;
-    }
-    if (scan != null && advanceScan(scan)) {
-      scan = null;
-      scanStartNanos =
-          nowNanos
-              + Math.max(
-                  MIN_SCAN_INTERVAL_NANOS, SCAN_INTERVAL_FACTOR * (nowNanos - scanStartNanos));
-    }
-  }
-
-  /**
-   * Once the metadata has shards, a sealed queue is converted, and no longer removed when empty.
-   */
-  private boolean isConverting() {
-    return queues.getMetadata().getShards().isEnabled();
-  }
-
-  /** Returns whether the pass has ended. */
-  private boolean advanceScan(SealedRangeScan runningScan) {
-    try {
-      if (!runningScan.advanceScan()) {
-        return false;
-      }
-      finishedQueueIds = runningScan.listFinishedQueueIds();
-      waits = runningScan.listWaits();
-    } catch (IOException e) {
-      LOGGER.warn(
-          "Sealed queues are not removed yet, because timers are unreadable: {}", e.getMessage());
-    }
-    return true;
   }
 }

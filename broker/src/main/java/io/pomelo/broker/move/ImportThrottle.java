@@ -6,7 +6,7 @@ import io.pomelo.protocol.PomeloException;
 import org.jspecify.annotations.Nullable;
 
 /** Lets the target's own traffic come before an import. It runs on the leader. */
-record ImportThrottle(DiskUsage diskUsage, ReplicaBacklog backlog) {
+public record ImportThrottle(DiskUsage diskUsage, ReplicaBacklog backlog) {
   /** A group whose work waits for less has capacity to spare. */
   private static final long IDLE_DELAY_MS = 25;
 
@@ -26,7 +26,7 @@ record ImportThrottle(DiskUsage diskUsage, ReplicaBacklog backlog) {
   }
 
   /** Returns the pause before the next page. */
-  long computePauseMs() {
+  public long computePauseMs() {
     return Math.clamp(2 * (backlog.computeGroupDelayMs() - IDLE_DELAY_MS), 0, MAX_PAUSE_MS);
   }
 }

@@ -26,6 +26,6 @@ public final class OrderKey {
 
   /** Returns the order key of an accepted record, which is constant while the record is held. */
   public static long ofStoredRecord(QueueTable queues, int queueId, long position, long keyHash) {
-    return of(queues.getRootQueueId(queueId, position), keyHash);
+    return of(queues.getRootQueueId(queueId, position, keyHash), keyHash);
   }
 }

@@ -7,6 +7,8 @@ import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueIds;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.ArrayList;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the queue of a record that names a split one. A <i>lineage</i> is a queue with all that
  * splits in this group have made of it. A queue that a move brings here starts a new lineage, so
- * the timers that its keys have left here earlier do not reach it.
+ * the timers that its keys have left here earlier do not reach it. A member that is
+ * <i>redirected</i> passes its records on to the queues that it is merged into.
  */
 final class QueueLineages {
   private static final String SECTION = "queue-lineages";
@@ -36,6 +39,7 @@ final class QueueLineages {
     private final long openedPosition;
     private HashRange range;
     private long closedPosition = NOT_CLOSED;
+    private @Nullable Redirection redirection;
 
     private Member(Lineage lineage, int queueId, HashRange firstRange, long openedPosition) {
       this.lineage = lineage;
@@ -45,14 +49,31 @@ final class QueueLineages {
       range = firstRange;
     }
 
-    /** Returns the queue that has the key now, or {@link QueueTable#NO_QUEUE}. */
-    int resolveQueue(long keyHash) {
+    /** Returns the member that has the key now, or null if it has left this group. */
+    @Nullable Member findOwner(long keyHash) {
       long routingHash = KeyHash.getRoutingHash(keyHash);
-      boolean isOpen = closedPosition == NOT_CLOSED;
+
       if (keyHash == KeyHash.NO_KEY || !firstRange.contains(routingHash)) {
-        return isOpen ? queueId : QueueTable.NO_QUEUE;
+        return isOpen() ? this : null;
       }
-      return isOpen && range.contains(routingHash) ? queueId : lineage.findOpenQueue(routingHash);
+      return isOpen() && range.contains(routingHash) ? this : lineage.findOpenMember(routingHash);
+    }
+
+    int getQueueId() {
+      return queueId;
+    }
+
+    boolean isClosed() {
+      return closedPosition != NOT_CLOSED;
+    }
+
+    @Nullable Redirection getRedirection() {
+      return redirection;
+    }
+
+    /** A redirected member keeps its keys after its queue is removed. */
+    private boolean isOpen() {
+      return closedPosition == NOT_CLOSED || redirection != null;
     }
 
     /** Returns the members whose records can belong to this one: itself, and its ancestors. */
@@ -72,18 +93,29 @@ final class QueueLineages {
       return lineage.members.getFirst().queueId;
     }
 
-    /** Returns any queue of the lineage that exists, or {@link QueueTable#NO_QUEUE}. */
-    int findOpenQueue() {
-      return lineage.openMembers.isEmpty()
-          ? QueueTable.NO_QUEUE
-          : lineage.openMembers.getFirst().queueId;
+    /** Returns the lineage's topic, or null if none of its keys has a queue in this group. */
+    @Nullable TopicMetadata findTopic(QueueTable queues) {
+      for (int index = 0; index < lineage.openMembers.size(); index++) {
+        Member member = lineage.openMembers.get(index);
+        TopicMetadata topic =
+            member.redirection == null
+                ? queues.findTopic(member.queueId)
+                : member.redirection.findTopic(queues);
+        if (topic != null) {
+          return topic;
+        }
+      }
+      return null;
     }
 
     @Override
     public void encode(ByteBuf target) {
       firstRange.encode(target.writeInt(queueId));
       range.encode(target.writeLong(openedPosition));
-      target.writeLong(closedPosition);
+      target.writeLong(closedPosition).writeBoolean(redirection != null);
+      if (redirection != null) {
+        redirection.encode(target);
+      }
     }
   }
 
@@ -94,27 +126,27 @@ final class QueueLineages {
     /** By hash range. */
     final List<Member> openMembers = new ArrayList<>();
 
-    int findOpenQueue(long routingHash) {
+    @Nullable Member findOpenMember(long routingHash) {
       int low = 0;
       int high = openMembers.size();
       while (low < high) {
         int middle = (low + high) >>> 1;
         Member member = openMembers.get(middle);
         if (member.range.contains(routingHash)) {
-          return member.queueId;
+          return member;
         } else if (member.range.start() > routingHash) {
           high = middle;
         } else {
           low = middle + 1;
         }
       }
-      return QueueTable.NO_QUEUE;
+      return null;
     }
 
     void sortOpenMembers() {
       openMembers.clear();
       members.stream()
-          .filter(member -> member.closedPosition == NOT_CLOSED)
+          .filter(Member::isOpen)
           .sorted(Comparator.comparingLong(member -> member.range.start()))
           .forEach(openMembers::add);
     }
@@ -131,6 +163,7 @@ final class QueueLineages {
   private final BitSet rowsWithMembers = new BitSet();
 
   private long memberCount;
+  private boolean hasRedirections;
 
   QueueLineages(Checkpoint checkpoint) {
     ByteBuf section = checkpoint.getSection(SECTION);
@@ -171,15 +204,7 @@ final class QueueLineages {
 
   /** Records, during the apply of the command at {@code position}, a split of an existing queue. */
   void addSplit(QueueSplit split, long parentOpenedPosition, long position) {
-    int parentId = split.parent().queueId();
-    Member parent = findMember(parentId, position);
-    if (parent == null) {
-      lineages.add(new Lineage());
-      parent =
-          new Member(
-              lineages.getLast(), parentId, split.parent().hashRange(), parentOpenedPosition);
-      addMember(parent);
-    }
+    Member parent = getOrAddMember(split.parent(), parentOpenedPosition, position);
     Lineage lineage = parent.lineage;
     parent.range = split.keptRange();
     split
@@ -189,19 +214,68 @@ final class QueueLineages {
     lineage.sortOpenMembers();
   }
 
+  /**
+   * Sets or replaces, during the apply of the command at {@code position}, a queue's redirection.
+   */
+  void redirectQueue(
+      QueueMetadata queue, long openedPosition, long position, Redirection redirection) {
+    Member member = getOrAddMember(queue, openedPosition, position);
+    member.redirection = redirection;
+    member.lineage.sortOpenMembers();
+    hasRedirections = true;
+  }
+
+  boolean hasRedirections() {
+    return hasRedirections;
+  }
+
+  /** Returns the members whose records may have been redirected to one of {@code targetIds}. */
+  List<Member> listRedirectedMembers(List<Integer> targetIds) {
+    return !hasRedirections
+        ? List.of()
+        : lineages.stream()
+            .flatMap(lineage -> lineage.openMembers.stream())
+            .filter(
+                member ->
+                    member.redirection != null
+                        && member.redirection.targets().stream()
+                            .anyMatch(target -> targetIds.contains(target.queueId())))
+            .toList();
+  }
+
+  private Member getOrAddMember(QueueMetadata queue, long openedPosition, long position) {
+    Member member = findMember(queue.queueId(), position);
+    if (member == null) {
+      lineages.add(new Lineage());
+      member = new Member(lineages.getLast(), queue.queueId(), queue.hashRange(), openedPosition);
+      addMember(member);
+    }
+    return member;
+  }
+
   /** Records that the command at {@code position} removes a queue from this group. */
   void closeQueue(int queueId, long position) {
     Member member = findMember(queueId, position);
     if (member != null) {
       member.closedPosition = position;
-      member.lineage.openMembers.remove(member);
+      if (member.redirection == null) {
+        member.lineage.openMembers.remove(member);
+      } else {
+        member.redirection = member.redirection.toComplete();
+      }
     }
   }
 
-  /** Forgets the lineages whose last queue was removed below {@code position}. */
-  void removeClosedLineages(long position) {
+  /**
+   * Forgets the lineages without a key in this group whose last queue was removed below {@code
+   * position}.
+   */
+  void removeClosedLineages(long position, QueueTable queues) {
     if (lineages.removeIf(
-        lineage -> lineage.openMembers.isEmpty() && lineage.isClosedBefore(position))) {
+        lineage ->
+            lineage.members.getFirst().findTopic(queues) == null
+                && lineage.isClosedBefore(position))) {
+      hasRedirections = false;
       membersByQueueId.clear();
       rowsWithMembers.clear();
       memberCount = 0;
@@ -225,6 +299,7 @@ final class QueueLineages {
           new Member(lineage, source.readInt(), HashRange.decode(source), source.readLong());
       member.range = HashRange.decode(source);
       member.closedPosition = source.readLong();
+      member.redirection = source.readBoolean() ? Redirection.decode(source) : null;
       addMember(member);
     }
     lineage.sortOpenMembers();
@@ -240,5 +315,6 @@ final class QueueLineages {
     membersByQueueId.computeIfAbsent(member.queueId, _ -> new ArrayList<>(1)).add(member);
     rowsWithMembers.set(QueueIds.getRow(member.queueId));
     memberCount++;
+    hasRedirections |= member.redirection != null;
   }
 }

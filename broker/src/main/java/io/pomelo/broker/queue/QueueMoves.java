@@ -250,15 +250,14 @@ public final class QueueMoves {
       TopicMetadata topic,
       QueueMetadata queue,
       IndexEditor.QueueState state,
-      List<Integer> namedQueueIds,
-      long openedPosition) {
+      QueueMerges.NamedQueues namedQueues) {
     long keyHash = queue.hashRange().start() << Integer.SIZE;
     givenUpQueues.addQueue(
         new HistoryId(topic.topicId(), queue.index(), queue.queueId()),
         state,
         topic.routeKey(keyHash).groupId(),
-        namedQueueIds,
-        openedPosition,
+        namedQueues.queueIds(),
+        namedQueues.openedPosition(),
         context.dispatcher().getCommandPosition());
   }
 

@@ -32,6 +32,7 @@ import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.index.IndexEditor;
+import io.pomelo.storage.index.PrefixScale;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.index.QueueLayout;
 import io.pomelo.storage.queue.QueueStoreContext;
@@ -81,6 +82,7 @@ public final class QueueTable implements BrokerComponent {
   private final QueueAncestries ancestries;
   private final QueueLineages lineages;
   private final QueueMoves moves;
+  private final QueueMerges merges;
   private final RemoteHistory remoteHistory;
   private final TimeSearch timeSearch;
   private final PrefixCutoffs prefixCutoffs;
@@ -130,6 +132,7 @@ public final class QueueTable implements BrokerComponent {
     indexStore.setPartSources(context.recordReader(), remoteHistory);
     lineages = new QueueLineages(checkpoint);
     moves = new QueueMoves(context, checkpoint, this, indexStore);
+    merges = new QueueMerges(dispatcher, this, lineages);
     timeSearch =
         new TimeSearch(this, new LogTimeSearch(timeline, context.recordReader()), remoteHistory);
     prefixCutoffs = new PrefixCutoffs(indexStore, timeSearch);
@@ -254,8 +257,8 @@ public final class QueueTable implements BrokerComponent {
   }
 
   /**
-   * Adds a listener for each queue that a split narrows or a move removes, while its topic
-   * survives.
+   * Adds a listener for each queue that a split narrows, a merge renumbers or a move removes, while
+   * its topic survives.
    */
   public void addNarrowingListener(IntConsumer listener) {
     narrowingListeners.add(listener);
@@ -318,6 +321,15 @@ public final class QueueTable implements BrokerComponent {
 
   public QueueMoves getMoves() {
     return moves;
+  }
+
+  public QueueMerges getMerges() {
+    return merges;
+  }
+
+  /** Returns whether none of the topic's messages may expire now. */
+  public boolean isExpiryPaused(int topicId) {
+    return merges.isCopying(topicId) || seals.isInheriting(topicId);
   }
 
   public RemoteHistory getRemoteHistory() {
@@ -406,7 +418,7 @@ public final class QueueTable implements BrokerComponent {
     long queuePosition = relocations.getQueuePosition(position);
     QueueLineages.Member member = lineages.findMember(queueId, queuePosition);
     if (member != null) {
-      return findTopic(member.findOpenQueue());
+      return member.findTopic(this);
     }
     TopicMetadata topic = findTopic(queueId);
     if (topic == null) {
@@ -420,10 +432,26 @@ public final class QueueTable implements BrokerComponent {
    * #NO_QUEUE}. {@code keyHash} must be whole if {@link #isSplit}.
    */
   public int resolveQueue(int namedQueueId, long position, long keyHash) {
+    return resolveQueue(namedQueueId, position, keyHash, /* isTimer= */ false);
+  }
+
+  /** Like {@link #resolveQueue}, for a timer that fires. It follows an unfinished merge too. */
+  public int resolveTimerQueue(int namedQueueId, long position, long keyHash) {
+    return resolveQueue(namedQueueId, position, keyHash, /* isTimer= */ true);
+  }
+
+  private int resolveQueue(int namedQueueId, long position, long keyHash, boolean isTimer) {
     QueueLineages.Member member =
         lineages.findMember(namedQueueId, relocations.getQueuePosition(position));
     if (member != null) {
-      return member.resolveQueue(keyHash);
+      QueueLineages.Member owner = member.findOwner(keyHash);
+      if (owner == null) {
+        return NO_QUEUE;
+      }
+      Redirection redirection = owner.getRedirection();
+      return redirection != null && (isTimer || redirection.isComplete())
+          ? resolveQueue(redirection.findTargetId(keyHash), redirection.position(), keyHash)
+          : owner.getQueueId();
     }
     // A record of the current command cannot precede its queue, which saves a cache miss.
     return (position >= dispatcher.getCommandPosition() && findTopic(namedQueueId) != null)
@@ -445,7 +473,7 @@ public final class QueueTable implements BrokerComponent {
   /** Returns whether an existing queue has given a key to a child that has left this group. */
   public boolean hasKeyMoved(int queueId, long keyHash) {
     QueueLineages.Member member = lineages.findMember(queueId, dispatcher.getCommandPosition());
-    return member != null && member.resolveQueue(keyHash) == NO_QUEUE;
+    return member != null && member.findOwner(keyHash) == null;
   }
 
   /**
@@ -453,7 +481,7 @@ public final class QueueTable implements BrokerComponent {
    * message may lie below it.
    */
   public void removeClosedLineages(long position) {
-    lineages.removeClosedLineages(position);
+    lineages.removeClosedLineages(position, this);
     accountLayouts();
   }
 
@@ -470,6 +498,22 @@ public final class QueueTable implements BrokerComponent {
     QueueLineages.Member member =
         lineages.findMember(queueId, relocations.getQueuePosition(position));
     return member == null ? queueId : member.getRootQueueId();
+  }
+
+  /**
+   * As the other overload, for a held record, which takes the lineage that its key is merged into.
+   */
+  int getRootQueueId(int queueId, long position, long keyHash) {
+    QueueLineages.Member member =
+        lineages.findMember(queueId, relocations.getQueuePosition(position));
+    if (member == null) {
+      return queueId;
+    }
+    QueueLineages.Member owner = member.findOwner(keyHash);
+    Redirection redirection = owner == null ? null : owner.getRedirection();
+    return redirection == null
+        ? member.getRootQueueId()
+        : getRootQueueId(redirection.findTargetId(keyHash), redirection.position());
   }
 
   long getOpenedPosition(int queueId) {
@@ -511,7 +555,24 @@ public final class QueueTable implements BrokerComponent {
    */
   public void publishMessage(
       int namedQueueId, long position, int size, int checksum, int tagHash, long keyHash) {
-    int queueId = resolveQueue(namedQueueId, position, keyHash);
+    appendMessage(
+        resolveQueue(namedQueueId, position, keyHash), position, size, checksum, tagHash, keyHash);
+  }
+
+  /** Like {@link #publishMessage}, with {@link #resolveTimerQueue}. */
+  public void publishTimer(
+      int namedQueueId, long position, int size, int checksum, int tagHash, long keyHash) {
+    appendMessage(
+        resolveTimerQueue(namedQueueId, position, keyHash),
+        position,
+        size,
+        checksum,
+        tagHash,
+        keyHash);
+  }
+
+  private void appendMessage(
+      int queueId, long position, int size, int checksum, int tagHash, long keyHash) {
     if (queueId == NO_QUEUE) {
       return;
     }
@@ -570,7 +631,10 @@ public final class QueueTable implements BrokerComponent {
   /** Raises the expired position of each queue to {@code positions[row]}, during apply. */
   public void expireMessages(long[] positions) {
     for (int row = 0; row < Math.min(positions.length, rowLimit); row++) {
-      if (topics[row] != null && positions[row] > expiredPositions[row]) {
+      TopicMetadata topic = topics[row];
+      if (topic != null
+          && positions[row] > expiredPositions[row]
+          && !merges.isCopying(topic.topicId())) {
         expiredPositions[row] = positions[row];
         indexStore.discardBefore(getQueueId(row), positions[row]);
       }
@@ -752,13 +816,7 @@ public final class QueueTable implements BrokerComponent {
     }
     for (QueueMetadata queue : difference.departures()) {
       int queueId = queue.queueId();
-      QueueLineages.Member member = lineages.findMember(queueId, position);
-      moves.retainHistory(
-          topic,
-          queue,
-          getState(queue),
-          member == null ? List.of(queueId) : member.listAncestorIds(),
-          member == null ? getOpenedPosition(queueId) : member.getRootOpenedPosition());
+      moves.retainHistory(topic, queue, getState(queue), merges.findNamedQueues(queueId));
       // A producer that names the queue is then sent to its new owner.
       seals.sealRow(queueId);
       deleteQueue(queueId);
@@ -797,6 +855,25 @@ public final class QueueTable implements BrokerComponent {
       expiredPositions[QueueIds.getRow(queueId)] = layout.expiredPosition();
       visibleEndPositions[QueueIds.getRow(queueId)] = layout.getVisibleEndPosition();
     }
+  }
+
+  /** Makes the prefix visible that a merge has given to an existing queue. */
+  void adoptMergedPrefix(int queueId) {
+    QueueLayout layout = indexStore.getLayout(queueId);
+    PrefixScale prefix = layout.prefix();
+    int row = QueueIds.getRow(queueId);
+    if (prefix != null) {
+      expiredPositions[row] = prefix.firstPosition();
+      visibleEndPositions[row] = Math.max(visibleEndPositions[row], prefix.getEndPosition());
+    }
+    indexStore.discardBefore(queueId, expiredPositions[row]);
+    narrowingListeners.forEach(listener -> listener.accept(queueId));
+  }
+
+  /** Expires the messages of a queue that a merge has given to others. */
+  void expireMergedQueue(int queueId) {
+    expiredPositions[QueueIds.getRow(queueId)] = dispatcher.getCommandPosition();
+    indexStore.discardBefore(queueId, dispatcher.getCommandPosition());
   }
 
   /** Follows each change of the layouts or the given-up queues. */

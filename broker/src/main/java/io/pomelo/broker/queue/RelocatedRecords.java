@@ -78,10 +78,13 @@ public final class RelocatedRecords implements BrokerComponent {
     for (Relocation relocation : List.copyOf(relocationsByPosition.values())) {
       long position = relocation.position();
       int queueId = relocation.queueId();
+      boolean hasExpired =
+          (!relocation.isHeld()
+                  && queues.getExpiredPosition(queueId) >= relocation.commandPosition())
+              || (!isHeld.test(position) && !queues.hasRetainedMessages(queueId));
+      // A merge changes the queue and the visible position of a message.
       if (queues.findTopic(queueId, position) == null
-          || (!relocation.isHeld()
-              && queues.getExpiredPosition(queueId) >= relocation.commandPosition())
-          || (!isHeld.test(position) && !queues.hasRetainedMessages(queueId))) {
+          || (hasExpired && !queues.getMerges().hasRedirections())) {
         relocationsByPosition.remove(position);
       } else if (relocation.isHeld() && !isHeld.test(position)) {
         putRelocation(new Relocation(position, queueId, commandPosition, /* isHeld= */ false));

@@ -320,7 +320,7 @@ public final class TimerService implements BrokerComponent {
     if (topic != null) {
       historyWeights.addTimer(topic.topicId());
     }
-    queueTable.publishMessage(
+    queueTable.publishTimer(
         queueId,
         position,
         size,

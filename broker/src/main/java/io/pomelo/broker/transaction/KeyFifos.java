@@ -9,6 +9,7 @@ import io.pomelo.broker.transaction.HeldMessages.State;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.storage.ShardedLongMap;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -147,6 +148,20 @@ final class KeyFifos implements Encodable {
     return IntStream.iterate(
             fifos.getInt(fifo, HEAD), row -> row != NO_ROW, messages::getNextInFifo)
         .anyMatch(row -> messages.getPosition(row) > messages.getPosition(message));
+  }
+
+  /** Removes the FIFO of {@code orderKey}, whose head is undecided, and returns its messages. */
+  List<Integer> removeFifo(long orderKey) {
+    int fifo = findFifo(orderKey);
+    List<Integer> rows =
+        IntStream.iterate(fifos.getInt(fifo, HEAD), row -> row != NO_ROW, messages::getNextInFifo)
+            .boxed()
+            .toList();
+    rows.forEach(row -> reorderedPositions.remove(messages.getPosition(row)));
+    fifosByKey.remove(orderKey);
+    filter.removeKey(orderKey);
+    fifos.freeRow(fifo);
+    return rows;
   }
 
   /** Records the decision of a half message that is in a FIFO. */

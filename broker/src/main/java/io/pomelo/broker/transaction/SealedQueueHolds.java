@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,17 +26,6 @@ public final class SealedQueueHolds {
   SealedQueueHolds(QueueTable queues, HeldMessages messages) {
     this.queues = queues;
     this.messages = messages;
-  }
-
-  /**
-   * Returns the number of half messages, and of messages behind them, by sealed queue that has any.
-   */
-  public Map<Integer, Integer> countMessages() {
-    scanIfOutdated();
-    holdsByQueueId.values().forEach(holds -> holds.removeIf(this::isReleased));
-    holdsByQueueId.values().removeIf(List::isEmpty);
-    return holdsByQueueId.entrySet().stream()
-        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().size()));
   }
 
   /**

@@ -108,6 +108,11 @@ final class TransactionMemory {
     return memoryAccounting.getFreeBytes(MemoryUse.TRANSACTIONS) > 0;
   }
 
+  /** Returns how many more messages may wait in a topic that has none. */
+  long countFreeMessages() {
+    return Math.max(0, computeFreeWaitingBytes()) / MESSAGE_BYTES / 2;
+  }
+
   /** Returns whether a message of the topic may wait behind {@code keyBacklog} others. */
   boolean canHoldMessage(int topicId, int keyBacklog, int formatVersion) {
     long freeBytes =

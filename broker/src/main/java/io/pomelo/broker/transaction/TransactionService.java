@@ -75,6 +75,7 @@ public final class TransactionService implements BrokerComponent {
   private final TransactionMoves moves;
   private final MovedDecisions movedDecisions;
   private final SealedQueueHolds sealedQueueHolds;
+  private final FifoMerger fifoMerger;
 
   // Leader state.
   private @Nullable CheckSender checker;
@@ -110,6 +111,7 @@ public final class TransactionService implements BrokerComponent {
       history.restore(Objects.requireNonNull(checkpoint.getSection(HISTORY_SECTION)));
     }
     memory = new TransactionMemory(context.memory(), queues, messages, transactions);
+    fifoMerger = new FifoMerger(queues, messages, fifos, memory);
     moves =
         new TransactionMoves(
             context,
@@ -265,6 +267,10 @@ public final class TransactionService implements BrokerComponent {
 
   public SealedQueueHolds getSealedQueueHolds() {
     return sealedQueueHolds;
+  }
+
+  public FifoMerger getFifoMerger() {
+    return fifoMerger;
   }
 
   public TransactionMoves getMoves() {

@@ -89,7 +89,7 @@ class GatherTest {
         fault.accept(faulty);
 
         runOperations(history, 20);
-        faulty.gatherQueues();
+        faulty.convertQueues();
         history.checkCompleteHistory();
       } catch (AssertionError | RuntimeException failure) {
         throw new AssertionError("the fault came after " + stepCount + " steps", failure);
@@ -135,7 +135,7 @@ class GatherTest {
       }
     }
     runOperations(history, 20);
-    cluster.gatherQueues();
+    cluster.convertQueues();
     history.checkCompleteHistory();
   }
 

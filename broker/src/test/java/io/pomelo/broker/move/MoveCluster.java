@@ -253,6 +253,23 @@ final class MoveCluster implements AutoCloseable {
     }
   }
 
+  /** Gathers the sealed queues, and removes them once their groups have merged them. */
+  void convertQueues() {
+    gatherQueues();
+    runUntil(
+        "all sealed queues are merged",
+        () ->
+            getTopic().sealedRanges().stream()
+                .allMatch(
+                    range ->
+                        getBroker(range.groupId())
+                            .createReport()
+                            .finishedQueueIds()
+                            .contains(range.firstQueueId())));
+    published = published.removeSealedRanges(_ -> true);
+    synchronizeMetadata();
+  }
+
   long beginMove(int shardId, int targetGroupId) {
     editLayout(editor -> editor.beginMove(shardId, targetGroupId, this::allocateIds));
     return published.getVersion();

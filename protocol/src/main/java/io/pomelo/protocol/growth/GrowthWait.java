@@ -26,7 +26,8 @@ public record GrowthWait(int groupId, Cause cause, String topic, String descript
     FORMAT_VERSION,
     SEALED_QUEUES,
     MOVE,
-    HISTORY;
+    HISTORY,
+    MERGE;
 
     @Override
     public String toString() {

@@ -1,6 +1,7 @@
 package io.pomelo.server.verify;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.queue.QueueMerges;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.queue.EntryBatch;
@@ -57,11 +58,13 @@ record Reference(
   /** After a split, a record names an ancestor of its queue, and its key selects the queue. */
   private boolean matchesQueue(QueueTable queues, ByteBuf records, int index) {
     int namedQueueId = MessageRecord.getQueueId(records, index);
-    int ownerId =
-        queues.resolveQueue(namedQueueId, position, MessageRecord.getKeyHash(records, index));
+    long recordKeyHash = MessageRecord.getKeyHash(records, index);
+    int ownerId = queues.resolveQueue(namedQueueId, position, recordKeyHash);
     // A queue that has left is not resolved, and any sibling may report an entry without a hash.
     return namedQueueId == queueId
         || ownerId == queueId
+        || queues.resolveTimerQueue(namedQueueId, position, recordKeyHash) == queueId
+        || QueueMerges.isStaged(queueId)
         || (isIndexEntry()
             && queues.getIndexStore().getLayout(queueId).findPart(offset) != null
             && (ownerId == QueueTable.NO_QUEUE || !EntryBatch.hasRoutingHash(checksum, keyHash)));

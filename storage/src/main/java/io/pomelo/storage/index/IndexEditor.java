@@ -16,6 +16,9 @@ public final class IndexEditor {
   /** What only the table of queues knows about a queue whose own index is to become a part. */
   public record QueueState(HashRange range, long expiredPosition, long lastVisiblePosition) {}
 
+  /** The time of an imported entry may be late by this much in any case. */
+  private static final long MAX_TIME_ERROR_MS = 1000;
+
   private final QueueStore queues;
   private final QueueStore imported;
   private final QueueRows rows;
@@ -157,21 +160,81 @@ public final class IndexEditor {
                   : part);
     }
     appendEntries(parts, entries);
-    long denseStartOffset = layout.denseStartOffset();
-    for (int index = 0; index < entries.getCount(); index++) {
-      if (!entries.isPresent(index)) {
-        denseStartOffset = Math.max(denseStartOffset, entries.getFirstOffset() + index + 1);
-      }
-    }
     layouts.putLayout(
         queueId,
         new QueueLayout(
             parts,
             ownStartOffset,
-            denseStartOffset,
+            findDenseStartOffset(layout, entries),
             layout.expiredPosition(),
             layout.filter(),
             layout.prefix()));
+  }
+
+  /**
+   * Appends {@code entries}, whatever their offsets, to a prefix that {@link #replacePrefix} gives
+   * to a queue. {@code stagedId} is negative, and attributes are those of {@link #importEntries}.
+   */
+  public void stageEntries(int stagedId, IndexEntries entries) {
+    QueueLayout layout = layouts.getLayout(stagedId);
+    List<IndexPart> parts = new ArrayList<>(layout.parts());
+    entries.shiftOffsets(layout.ownStartOffset() - entries.getFirstOffset());
+    appendEntries(parts, entries);
+    layouts.putLayout(
+        stagedId,
+        new QueueLayout(
+            parts,
+            entries.getEndOffset(),
+            findDenseStartOffset(layout, entries),
+            0,
+            null,
+            PrefixScale.HIDDEN));
+  }
+
+  /**
+   * Replaces the offsets of a queue below {@code keptOffset} by the staged entries, which start at
+   * {@code startOffset}. The kept entries follow them, and became visible after the command at
+   * {@code commandPosition}.
+   */
+  public void replacePrefix(
+      int queueId,
+      long keptOffset,
+      int stagedId,
+      long startOffset,
+      long commandPosition,
+      long timestampMs) {
+    QueueLayout staged = layouts.getLayout(stagedId);
+    int row = QueueIds.getRow(queueId);
+    long ownStartOffset = startOffset + staged.ownStartOffset();
+    setOwnEndOffset(queueId, ownStartOffset + getOwnEndOffset(row) - keptOffset);
+    layouts.putLayout(
+        queueId,
+        new QueueLayout(
+            staged.parts().stream()
+                .<IndexPart>map(part -> ((IndexPart.Imported) part).shiftOffsets(startOffset))
+                .toList(),
+            ownStartOffset,
+            startOffset + staged.denseStartOffset(),
+            0,
+            null,
+            PrefixScale.HIDDEN));
+    layouts.removeLayout(stagedId);
+    layouts.inheritedRows.changedRows.set(row);
+    finishImport(queueId, commandPosition, timestampMs);
+  }
+
+  public void discardStagedEntries(int stagedId) {
+    layouts.removeLayout(stagedId);
+  }
+
+  private static long findDenseStartOffset(QueueLayout layout, IndexEntries added) {
+    long denseStartOffset = layout.denseStartOffset();
+    for (int index = 0; index < added.getCount(); index++) {
+      if (!added.isPresent(index)) {
+        denseStartOffset = Math.max(denseStartOffset, added.getFirstOffset() + index + 1);
+      }
+    }
+    return denseStartOffset;
   }
 
   /** Extends the part that ends at the entries, or adds one from the first present entry. */
@@ -198,7 +261,11 @@ public final class IndexEditor {
     parts.remove(part);
     long timeMs = part.lastTimeMs();
     for (; index < entries.getCount(); index++) {
-      timeMs = Math.max(timeMs, entries.getAttribute(index) >>> 1);
+      long ownTimeMs = entries.getAttribute(index) >>> 1;
+      timeMs = Math.max(timeMs, ownTimeMs);
+      // A search by time must not skip a message because its predecessor has raised its time.
+      boolean mayBeLate =
+          (entries.getAttribute(index) & 1) != 0 || timeMs - ownTimeMs > MAX_TIME_ERROR_MS;
       imported.appendEntry(
           part.row(),
           entries.getPosition(index),
@@ -206,7 +273,7 @@ public final class IndexEditor {
           entries.getChecksum(index),
           entries.getTagHash(index),
           entries.getStoredKeyHash(index),
-          IndexEntries.toImportedAttribute(timeMs, (entries.getAttribute(index) & 1) != 0));
+          IndexEntries.toImportedAttribute(timeMs, mayBeLate));
     }
     parts.add(
         new IndexPart.Imported(

@@ -95,7 +95,8 @@ public final class IndexEntries extends EntryBatch {
     setSize(index, 0);
   }
 
-  void completeKeyHash(int index, long keyHash) {
+  /** Adds the routing hash to an entry from before format version 4. */
+  public void completeKeyHash(int index, long keyHash) {
     setRoutingHash(index, KeyHash.getRoutingHash(keyHash));
   }
 

@@ -86,8 +86,8 @@ public sealed interface IndexPart extends Encodable {
   }
 
   /**
-   * Entries that were copied from another group. The attribute of each has the time at which it
-   * became visible there.
+   * Entries that were copied from another group or queue. The attribute of each has the time at
+   * which it became visible there.
    *
    * @param isShared whether a split has given the part to several queues, so that it cannot grow
    */
@@ -99,6 +99,16 @@ public sealed interface IndexPart extends Encodable {
     @Override
     public Imported withStartOffset(long offset) {
       return new Imported(offset, endOffset, row, baseOffset, lastTimeMs, isShared);
+    }
+
+    Imported shiftOffsets(long difference) {
+      return new Imported(
+          startOffset + difference,
+          endOffset + difference,
+          row,
+          baseOffset - difference,
+          lastTimeMs,
+          isShared);
     }
 
     Imported toShared() {

@@ -16,7 +16,7 @@ import io.pomelo.protocol.Wire;
 public record PrefixScale(
     long startOffset, long endOffset, long firstPosition, long stepLength, long activatedAtMs)
     implements Encodable {
-  private static final int MAX_STEP_COUNT = 1024;
+  public static final int MAX_STEP_COUNT = 1024;
 
   /** Of a hidden queue, none of whose messages expires. */
   static final PrefixScale HIDDEN = new PrefixScale(0, Long.MAX_VALUE, 1, Long.MAX_VALUE, 0);

@@ -64,6 +64,11 @@ public record QueueLayout(
     return null;
   }
 
+  /** Returns whether the record at {@code position} may be in the prefix without being imported. */
+  public boolean mayHaveInPrefix(long position) {
+    return prefix != null && position < prefix.getEndPosition();
+  }
+
   /** Returns whether a read from {@code offset} begins in the remote prefix. */
   public boolean isRemote(long offset) {
     return findPart(offset) instanceof IndexPart.Remote;
@@ -76,7 +81,7 @@ public record QueueLayout(
   public int computeRevision(long offset) {
     IndexPart.Remote remote = findRemotePart();
     return Objects.hash(
-        filter, remote != null && offset < remote.endOffset() ? remote.startOffset() : -1);
+        filter, prefix, remote != null && offset < remote.endOffset() ? remote.startOffset() : -1);
   }
 
   /** Returns one more than the highest visible position in the parts, or 0. */

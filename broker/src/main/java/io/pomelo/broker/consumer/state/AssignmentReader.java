@@ -89,7 +89,7 @@ public final class AssignmentReader {
         .computeIfAbsent(subscription, Subscription::groupKeyLeasesBySlot)
         .getOrDefault(slot, List.of())
         .stream()
-        .map(lease -> lease.keys().selectKeysIn(range))
+        .map(lease -> lease.selectKeysIn(range))
         .reduce(LeasedKeys.NONE, LeasedKeys::mergeWith);
   }
 

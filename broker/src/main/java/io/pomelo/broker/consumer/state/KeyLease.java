@@ -2,9 +2,11 @@ package io.pomelo.broker.consumer.state;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.consumer.AssignmentId;
 import io.pomelo.protocol.consumer.LeasedKeys;
 import io.pomelo.protocol.metadata.HashRange;
+import java.util.List;
 
 /**
  * What remains of an assignment whose member may still run calls. No other member handles {@code
@@ -16,6 +18,7 @@ import io.pomelo.protocol.metadata.HashRange;
  * @param isConfirmed whether the holder has reported that it has stopped the assignment
  * @param importPosition 0, or the position of the move that brought the lease here. The holder may
  *     then still use its membership in the other group, so the lease needs none here
+ * @param mappings where the holder's commits count if a merge has ended the assignment; else empty
  */
 public record KeyLease(
     long holderId,
@@ -24,7 +27,8 @@ public record KeyLease(
     long endOffset,
     LeasedKeys keys,
     boolean isConfirmed,
-    long importPosition)
+    long importPosition,
+    List<OffsetMapping> mappings)
     implements Encodable {
   static KeyLease decode(ByteBuf source) {
     return new KeyLease(
@@ -34,7 +38,8 @@ public record KeyLease(
         source.readLong(),
         LeasedKeys.decode(source),
         source.readBoolean(),
-        source.readLong());
+        source.readLong(),
+        Wire.readList(source, OffsetMapping::decode));
   }
 
   @Override
@@ -42,7 +47,7 @@ public record KeyLease(
     assignment.encode(target.writeLong(holderId));
     hashRange.encode(target);
     keys.encode(target.writeLong(endOffset));
-    target.writeBoolean(isConfirmed).writeLong(importPosition);
+    Wire.writeList(target.writeBoolean(isConfirmed).writeLong(importPosition), mappings);
   }
 
   /**
@@ -53,15 +58,38 @@ public record KeyLease(
     return keys.isAll() ? 0 : 4 + keys.getCount();
   }
 
+  /** Returns the leased keys of the queue that has {@code range}, with that queue's offsets. */
+  LeasedKeys selectKeysIn(HashRange range) {
+    LeasedKeys selected = keys.selectKeysIn(range);
+    return mappings.stream()
+        .filter(mapping -> mapping.hashRange().findOverlap(range) != null && !selected.isAll())
+        .map(
+            mapping ->
+                new LeasedKeys(
+                    false,
+                    selected.keyHashes(),
+                    selected.offsets().stream().map(offset -> offset + mapping.shift()).toList()))
+        .findFirst()
+        .orElse(selected);
+  }
+
   KeyLease withReportedKeys(LeasedKeys reportedKeys) {
-    return new KeyLease(holderId, assignment, hashRange, endOffset, reportedKeys, true, 0);
+    return new KeyLease(
+        holderId, assignment, hashRange, endOffset, reportedKeys, true, 0, mappings);
   }
 
   KeyLease withoutCommits() {
-    return new KeyLease(holderId, assignment, hashRange, 0, keys, isConfirmed, importPosition);
+    return new KeyLease(
+        holderId, assignment, hashRange, 0, keys, isConfirmed, importPosition, List.of());
+  }
+
+  KeyLease withMappings(List<OffsetMapping> newMappings) {
+    return new KeyLease(
+        holderId, assignment, hashRange, 0, keys, isConfirmed, importPosition, newMappings);
   }
 
   KeyLease withImportPosition(long position) {
-    return new KeyLease(holderId, assignment, hashRange, endOffset, keys, isConfirmed, position);
+    return new KeyLease(
+        holderId, assignment, hashRange, endOffset, keys, isConfirmed, position, mappings);
   }
 }

@@ -123,7 +123,8 @@ public final class KeyLeaseEditor {
             : state.getIndexStore().getEndOffset(queueId),
         LeasedKeys.ALL,
         /* isConfirmed= */ false,
-        /* importPosition= */ 0);
+        /* importPosition= */ 0,
+        /* mappings= */ List.of());
   }
 
   /** Replaces the queue's assignment, if it has one, by a lease of all its keys. */
@@ -138,7 +139,9 @@ public final class KeyLeaseEditor {
     KeyLease known = subscription.findKeyLease(lease.assignment());
     // A lease that spans two shards may have a copy here already, whose commits a reset has voided.
     subscription.putKeyLease(
-        (known != null && known.endOffset() == 0 ? lease.withoutCommits() : lease)
+        (known != null && known.endOffset() == 0 && known.mappings().isEmpty()
+                ? lease.withoutCommits()
+                : lease)
             .withImportPosition(position));
     importPositions.add(position);
     Member holder = subscription.getGroup().findMember(lease.holderId());
@@ -249,6 +252,17 @@ public final class KeyLeaseEditor {
 
   /** Every queue in the lease's range has the offsets of the assignment's queue below its end. */
   private void mergeProgress(Subscription subscription, KeyLease lease, QueueProgress progress) {
+    for (OffsetMapping mapping : lease.mappings()) {
+      subscription.getQueues().listSlots(mapping.hashRange()).stream()
+          // A merged queue that is not removed yet has the same hashes, and lower offsets.
+          .filter(
+              slot ->
+                  mapping.getMappedEndOffset()
+                      <= state
+                          .getIndexStore()
+                          .getEndOffset(subscription.getQueues().getQueueId(slot)))
+          .forEach(slot -> mergeProgress(subscription, slot, mapping.mapProgress(progress)));
+    }
     if (subscription.getQueues().hasOneQueuePerKey()) {
       QueueProgress counted = progress.truncateAt(lease.endOffset());
       subscription

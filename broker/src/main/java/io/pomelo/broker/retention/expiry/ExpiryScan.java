@@ -106,7 +106,7 @@ final class ExpiryScan {
         nextRow++) {
       int queueId = queues.getQueueId(nextRow);
       TopicMetadata topic = queues.findTopic(queueId);
-      if (topic != null && !queues.getSeals().isInheriting(topic.topicId())) {
+      if (topic != null && !queues.isExpiryPaused(topic.topicId())) {
         scanQueue(queueId, topic);
       }
     }

@@ -45,7 +45,7 @@ final class HistoryLimitPass {
     long oldPosition = ages.getCutoff(TopicSizeScan.YOUNG_BACKLOG_MS);
     for (TopicMetadata topic : queues.getMetadata().listTopics()) {
       boolean isExpiryStopped =
-          queues.getSeals().isInheriting(topic.topicId())
+          queues.isExpiryPaused(topic.topicId())
               || consumers.getSynchronizer().getHorizon().getUnconfirmedMs(topic)
                   > TopicSizeScan.YOUNG_BACKLOG_MS;
       long maxPosition = isExpiryStopped ? 0 : ages.getMinRetentionPosition(topic.config());

@@ -148,7 +148,7 @@ final class ReclaimSearch implements IndexWalk {
   }
 
   private boolean isExpiryStopped(TopicMetadata topic) {
-    return queues.getSeals().isInheriting(topic.topicId())
+    return queues.isExpiryPaused(topic.topicId())
         || consumers.getSynchronizer().getHorizon().getUnconfirmedMs(topic) > 0;
   }
 

@@ -6,6 +6,8 @@ import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.storage.compaction.CompactedStore;
 import io.pomelo.storage.compaction.ReferenceScan;
+import io.pomelo.storage.compaction.ScanStatus;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.LongConsumer;
 
@@ -77,8 +79,29 @@ public final class LiveRecords {
         List.of(transactions::scanReferences, () -> timers.scanReferences(endPosition)));
   }
 
-  /** Scans the sources in the one direction in which references move between them. */
+  /**
+   * Scans all references. A merge of queues moves them in any direction, so the scan then repeats.
+   */
   public ReferenceScan scanReferences(long endPosition) {
+    return new ReferenceScan() {
+      private long mergeCount = queues.getMerges().getFinishedCount();
+      private ReferenceScan scan = scanSources(endPosition);
+
+      @Override
+      public ScanStatus advanceScan(Visitor visitor) throws IOException {
+        ScanStatus status = scan.advanceScan(visitor);
+        if (status != ScanStatus.COMPLETE || mergeCount == queues.getMerges().getFinishedCount()) {
+          return status;
+        }
+        mergeCount = queues.getMerges().getFinishedCount();
+        scan = scanSources(endPosition);
+        return ScanStatus.YIELDED;
+      }
+    };
+  }
+
+  /** Scans the sources in the one direction in which references move between them. */
+  private ReferenceScan scanSources(long endPosition) {
     return ReferenceScan.concatenateScans(
         List.of(() -> scanHiddenReferences(endPosition), () -> queues.scanReferences(endPosition)));
   }

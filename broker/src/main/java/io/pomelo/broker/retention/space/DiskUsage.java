@@ -115,8 +115,13 @@ public final class DiskUsage {
   }
 
   public boolean isShortOfSpace() {
+    return getHeadroomBytes() < 0;
+  }
+
+  /** Returns how much may be written before space is short. */
+  public long getHeadroomBytes() {
     long usedBytes = meter.getUsedBytes();
-    return DiskPolicy.computeHeadroomBytes(usedBytes, meter.computeCapacityBytes(usedBytes)) < 0;
+    return DiskPolicy.computeHeadroomBytes(usedBytes, meter.computeCapacityBytes(usedBytes));
   }
 
   /** See {@link DiskPolicy#needsCheckpoint}. */
