@@ -40,24 +40,23 @@ A recreated topic can put a name into any group, which does not know the old que
 
 | With | Behavior | Test |
 |---|---|---|
-| A move | Names, bases, locks, ids and open transactions stay | `ShardMoveTest`, `OffsetSequenceTest` |
+| A move | Names, bases, locks, ids and open transactions stay | `ShardMoveTest`, `MovedMessageTest`, `OffsetSequenceTest` |
 | A failover or reconnection | Fences and ancestry are replicated. Served offsets are lost, which repeats messages | `OffsetSequenceTest` (reconnected members) |
 | A reset | An inherited commit needs the same confirmation as any other | `KeyLeaseTest`, `OffsetSequenceTest` |
 | An open transaction, a timer | They enter the key's one queue | `OffsetSequenceTest`, `StoppedBroadcastTest` |
-| A topic's deletion | Every group raises the name's base | `ShardMoveTest` |
+| A topic's deletion | Every group raises the name's base, and again at a creation unless the name is certainly new | `ShardMoveTest`, `RecreatedTopicTest` |
 | A restore | Later restores extend an imported queue's epochs | `OffsetEpochTableTest` |
 | Format version 3 | No range, ancestry or inherited commit is sent | |
 | gRPC clients | Their node is a native member, and receipts name native ids. A receipt stays valid under the key lease of its call (`KeyLeaseHolder`). At first it ended with the assignment, so each split, move or rebalance answered acknowledgements with code 40013 | `ReceiptScenarioTest` |
 
 ## What remains, in order
 
-1. [remoting-broadcast-lite-pull-skips-child](bugs/remoting-broadcast-lite-pull-skips-child.md).
-2. The redirect to another group's followers, and the refusal of a request without a broker name, have no test. Consumers are not in the simulator.
-3. A pull below a split offset reads only as many offsets as it wants messages, so a narrow child's backlog takes more pulls.
-4. All sends to a broker pass its master, wherever its queues are. A master for each client host among the owners would spread them.
-5. Sealed queues still appear in `LocalTopic`, `WithheldQueues`, `PullService.computeWait` and `SharedFilters`, for as long as a cluster has unconverted ones. `MARK_NEW_CONSUMER` and `CHECK_NEW_CONSUMER` serve only nodes of 0.3.
+1. The redirect to another group's followers, and the refusal of a request without a broker name, have no test. Consumers are not in the simulator.
+2. A pull below a split offset reads only as many offsets as it wants messages, so a narrow child's backlog takes more pulls.
+3. All sends to a broker pass its master, wherever its queues are. A master for each client host among the owners would spread them.
+4. Sealed queues still appear in `LocalTopic`, `WithheldQueues`, `PullService.computeWait` and `SharedFilters`, for as long as a cluster has unconverted ones. `MARK_NEW_CONSUMER` and `CHECK_NEW_CONSUMER` serve only nodes of 0.3.
    A conversion must give merged queues new ordinals, which `LocalTopic.mayBeReplacement` then starts at offset 0.
-6. `LocalQueue` and `LocalTopic` are no longer local, and should be renamed.
+5. `LocalQueue` and `LocalTopic` are no longer local, and should be renamed.
 
 ## Replaced tests
 

@@ -442,3 +442,6 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | The simulator's `Operator` | After a failed call that may have started an operation, it runs an empty reset before anything else, because that operation can now finish later |
 | `PartialSubscriptionScenarioTest#resetCoversAGroupThatLacksTheSubscription` | The reset starts during the partition and completes after it, because its steps now come from the controller |
 | `SelfAssignmentTest#commitInsideAnAcknowledgedRangeDoesNotSkipItsRemainder`, `#pullConsumerNeedsNoStartFiveMinutesAfterAReset` | They run at format version 3, whose rules they state. At version 4, `#replayDropsTheRangesButNoSkipBeforeItIsServed`, `OffsetSequenceTest#litePullConsumerOmitsAcknowledgedRangesUntilItSeeks` and `#pullConsumerNeedsNoStartOnceTheReplayIsCommitted` check the same promises |
+| `OffsetSequenceTest#broadcastLitePullThatRestartsBeforeItPollsAChildSkipsNothing` | This expected failure required the parent's message before any commit, which is the bug's cause. The parent must now withhold it, across a restart, until the child has an offset |
+| `OffsetSequenceTest#broadcastConsumerThatReachesABrokerGroupLateStartsAtItsSubscription` | The heartbeat before the late subscription now has the consumer, with another topic. One without it is what precedes an omitted first heartbeat |
+| `StoppedBroadcastTest#checkRestart` | Waits 1.5 s before the new consumer. On a fast machine it started within a second of the last timers, which a start by time includes, and got three of them |

@@ -19,4 +19,6 @@
   heartbeat of the connection lacked the topic, and the report shows that the consumer already reads it in another broker group, the consumer's start now counts.
   `OffsetSequenceTest#broadcastConsumerThatReachesABrokerGroupLateStartsAtItsSubscription` failed without this. It costs one report for each connection and topic,
   and can deliver the messages between a consumer's creation and its subscription.
-- **Limit:** A client that finds the topic over 60 s after its first message, which default intervals do not allow, starts at its heartbeat.
+- **A topic that is found late, fixed:** A client that found the topic over 60 s after its first message started at its heartbeat. It now starts at that message if the consumer is older,
+  unless an earlier heartbeat of the connection lacked the topic (`OffsetSequenceTest#broadcastConsumerThatFindsATopicLateOrSendsNoHeartbeatStartsAtItsStart`, which failed before).
+- **Limit:** In that case it starts at its heartbeat. `MQClientInstance.prepareHeartbeatData` lists subscriptions whether or not they have a route, so the application had not yet subscribed.

@@ -10,5 +10,6 @@
   namespace (request 307), which then applies to its requests.
 - **Elsewhere:** Producers and clustering consumers get an instance of their own, unless the application gives them one instance name.
 - **Cost:** One request for each connection and broadcast consumer with a namespace. A topic's first send waits for the controller, instead of its route query.
-- **Remaining case, by reading:** A consumer that reads an unowned topic without having claimed it, as a pull consumer without registered topics does, gets the messages
-  of the second after another namespace's claim.
+- **Further case, fixed:** A pull consumer without registered topics claimed nothing, and got another namespace's messages until its node had learned of that one's claim.
+  Its pull of an unowned topic now makes the claim, for the namespace in its report (`NamespaceTest#pullConsumerClaimsItsTopicBeforeAnotherNamespaceSends`, which failed before).
+  Like a heartbeat, it waits at most 0.5 s for the controller.

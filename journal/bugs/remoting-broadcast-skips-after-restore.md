@@ -9,5 +9,7 @@
 - **Tests:** `RestoreTest#consumerWithItsOwnOffsetsSkipsAndRepeatsNothing`, which failed without the fix, and `#survivingConsumersSkipNothing`.
 - **Earlier attempt:** The node asks a running push consumer when it last finished a message. That misses every other consumer, and remains for lower format versions.
 - **Cost:** Each restore changes the Remoting offsets of all messages, to 15 or 16 digits. Eight bytes for each queue and each of the last four restores.
-- **Remaining cases, by reading:** A backup with a format version below 3 gets no base. If a restore replaces the history of an earlier restore with a
-  *newer* backup of the original one, a consumer of the replaced history misses the messages between the two backups.
+- **A replaced restore, fixed:** If a restore replaced the history of an earlier restore with a *newer* backup of the original one, a consumer of the replaced history missed the messages
+  between the two backups. An offset that is over 10,000,000 beyond its epoch's end, or below all listed epochs, now continues at the queue's start (`GetOffsetsResponseTest`, two cases of which failed before).
+- **An old backup, fixed:** One with a format version below 3 got no base. `UnrecordedRestore` raises it at version 4, within a day of the restore, and consumers with their own offsets then
+  read the retained messages again (`RecreatedTopicTest#recentRestoreOfAnOldBackupGetsABaseAtTheUpgrade`). Until that upgrade, only the earlier attempt applies.

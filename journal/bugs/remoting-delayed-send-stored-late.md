@@ -15,8 +15,7 @@
 - **Batches of several keys, fixed:** each item has the scope of its own key. If the client answers the probe, the node stores only the refused items again; otherwise the
   batch's outcome is unknown. `batchOfSeveralKeysIsNotStoredBehindItsSuccessor` failed before, and `partlyOvertakenBatchOfAWaitingClientIsStoredOnce` guards the repetition.
 - **Open:** only the limit of 2.5 s applies to a send whose thread was interrupted, and `interruptedSendIsNotStoredBehindItsSuccessor` is expected to fail.
-  `NettyRemotingClient.invokeSync` then closes nothing, so the requests equal those of `overtakenCallsOfAWaitingClientAreStored`. No node can refuse only the former. By reading, the same holds for
-  an attempt with under 0.1 s left, after 16,384 other keys, and during that suspension. The born time of other gRPC clients can precede the call, so only
+  `NettyRemotingClient.invokeSync` then closes nothing, so the requests equal those of `overtakenCallsOfAWaitingClientAreStored`. No node can refuse only the former. The born time of other gRPC clients can precede the call, so only
   deduplication protects them.
 - **Test:** `SendAttemptTest`, and in `RepeatedSendTest` `attemptThatArrivesAfterItsTimeoutIsNotStored`,
   `attemptWithAShortTimeoutIsNotStoredBehindItsSuccessor` and `overtakenCallsOfAWaitingClientAreStored`. The reproducer then found 0 of 21 keys out of order.
@@ -30,9 +29,11 @@
   `InterruptedException`. So an interrupt sends no byte. History 1: a thread sends A, is interrupted, and sends B through another node, which overtakes A. History 2: two threads
   send A and B. The nodes get the same requests and probe answers in both. The first needs A refused; refusing it in the second fails a valid send without any fault, and no
   node can tell them apart. The application of the first has no result for A, and can avoid the case by not interrupting a send.
-- **Proof for under 0.1 s left:** `invokeSync` closes the channel at a timeout only if `left > MIN_CLOSE_TIMEOUT_MILLIS || left > timeoutMillis / 4`, and only with
-  `clientCloseSocketIfTimeout`. Otherwise the same two histories apply. A margin of 0 would cover short timeouts that do close, but would probe for most concurrent calls of a key.
-- **Seen with the default timeout in 0.4.0:** twelve threads shared one producer with a timeout of 3 s, none was interrupted, and a leader was paused. One key was stored
+- **Proof for a timeout without a close:** `invokeSync` closes the channel only with `clientCloseSocketIfTimeout`, and only if over 0.1 s or over a quarter of the attempt's time was left
+  once it had connected. Otherwise the same two histories apply.
+- **A shared producer, fixed:** twelve threads shared one producer with a timeout of 3 s, none was interrupted, and a leader was paused. One key was stored
   as 121, 120, in 1 of 6 runs. Its sender continued after failures, and 120 had no earlier copy, so its call cannot have been acknowledged. The cause is inferred, since
   that run recorded no born times: one thread's timeout closes the shared connection, and the other threads retry with only milliseconds left. Such a retry is under 0.1 s
-  older than its successor. `retryAtTheEndOfItsTimeoutIsNotStoredBehindItsSuccessor` replays that, and is expected to fail. A timeout of 3 s thus does not avoid the bug.
+  older than its successor. `retryAtTheEndOfItsTimeoutIsNotStoredBehindItsSuccessor` replays that, and was an expected failure. From format version 4 there is no margin: any attempt
+  behind a later one of its key from another connection is probed, and request ids order those of one millisecond. Concurrent calls of a key that overtake each other thus
+  cost a probe and a second commit, which was not measured. The scope of a message without a key now includes its broker, since a move puts equal queue numbers into one group.

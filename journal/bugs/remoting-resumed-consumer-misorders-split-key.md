@@ -12,4 +12,4 @@
   until one behind the group's offset is discarded. That costs a request to the leader and one to the client.
   `OffsetSequenceTest#reconnectedMemberDiscardsItsBufferBeforeItRegainsAFinishedPredecessor` failed without it.
 - **Remaining case, not tried:** A client that does not support request 307 gets that lock.
-- **Since [splits and moves](../remoting-growth.md) replaced seals:** A buffer from before a split still has the children's keys, so `OffsetTracker.admitLock` keeps both checks for a queue that was split. `OffsetSequenceTest#orderlyMemberDiscardsItsBufferBeforeItRegainsASplitQueue` and `#reconnectedMemberDiscardsItsBufferBeforeItRegainsASplitQueue`. The remaining case needs both a reconnection and a client without request 307, and is still open.
+- **Since [splits and moves](../remoting-growth.md) replaced seals:** A buffer from before a split still has the children's keys, so `OffsetTracker.admitLock` keeps both checks for a queue that was split. `OffsetSequenceTest#orderlyMemberDiscardsItsBufferBeforeItRegainsASplitQueue` and `#reconnectedMemberDiscardsItsBufferBeforeItRegainsASplitQueue`. The remaining case needs both a reconnection and a client without request 307, which no Java client is: `ClientRemotingProcessor` answers it for every push consumer. For any other, a lock request is the same with and without an old buffer.

@@ -29,6 +29,7 @@ import io.pomelo.broker.producer.attempt.AttemptHistory;
 import io.pomelo.broker.queue.GroupExclusion;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.queue.RelocatedRecords;
+import io.pomelo.broker.queue.UnrecordedRestore;
 import io.pomelo.broker.retention.compaction.CompactionService;
 import io.pomelo.broker.retention.expiry.RetentionService;
 import io.pomelo.broker.retention.measurement.LiveRecords;
@@ -232,6 +233,7 @@ public final class Broker implements StateMachine, RequestHandler {
             relocations,
             queues.getExclusion(),
             queues.getConfirmation(),
+            new UnrecordedRestore(context, queues),
             timers,
             transactions,
             sessions,

@@ -144,6 +144,8 @@ class StoppedBroadcastTest extends Scenario {
 
     awaitBodies(starter.startReader(instanceName).received(), missed);
 
+    // A start by time includes the timers that fired up to a second before it.
+    Thread.sleep(1500);
     Reader added = starter.startReader(createName("instance"));
     awaitAllQueues(added, "later");
     assertThat(getBodies(added.received())).allMatch(body -> body.startsWith("later"));

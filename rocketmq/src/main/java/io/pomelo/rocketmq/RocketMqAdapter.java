@@ -60,6 +60,8 @@ public final class RocketMqAdapter {
     dispatcher.setRequestCheck(this::checkNamespace);
     sessions.registerHandlers(dispatcher);
     consumers.registerHandlers(dispatcher);
+    dispatcher.addPreparation(RequestCode.PULL_MESSAGE, sessions::claimPulledTopic);
+    dispatcher.addPreparation(RequestCode.LITE_PULL_MESSAGE, sessions::claimPulledTopic);
     new RouteService(gateway, brokers, sessions::recordRoute).registerHandlers(dispatcher);
     sends.registerHandlers(dispatcher);
     new TopicAdminService(gateway, reader).registerHandlers(dispatcher);

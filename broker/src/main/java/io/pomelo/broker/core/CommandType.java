@@ -117,6 +117,9 @@ public final class CommandType {
   /** The body is a list of a HistoryId, the first offset to keep, and its visible position. */
   public static final int RELEASE_HISTORY = 116;
 
+  /** The body is empty; see UnrecordedRestore. */
+  public static final int RECORD_RESTORE = 117;
+
   /** The body is a ReportBudgetRequest. */
   public static final int SET_MEMORY_BUDGET = 160;
 

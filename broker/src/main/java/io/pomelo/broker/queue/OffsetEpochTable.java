@@ -92,6 +92,10 @@ final class OffsetEpochTable {
     return epochs;
   }
 
+  boolean hasRestore() {
+    return !restores.isEmpty();
+  }
+
   void recordEndOffset(long endOffset) {
     highestEndOffset = Math.max(highestEndOffset, endOffset);
   }

@@ -176,6 +176,17 @@ public final class QueueTable implements BrokerComponent {
     }
   }
 
+  boolean hasRecordedRestore() {
+    return offsetEpochs.hasRestore();
+  }
+
+  /** Begins an epoch in which no earlier offset is known to be valid. */
+  void recordPastRestore(long clockId) {
+    streamQueueIds().forEach(id -> offsetEpochs.recordEndOffset(indexStore.getEndOffset(id)));
+    offsetEpochs.recordRestore(
+        clockId, dispatcher.getCommandPosition(), new long[rowLimit], ancestries.findHighestBase());
+  }
+
   /** Returns the epochs of an existing queue, oldest first. */
   public List<OffsetEpoch> listOffsetEpochs(int queueId) {
     int row = QueueIds.getRow(queueId);

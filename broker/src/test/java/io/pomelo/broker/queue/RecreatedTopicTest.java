@@ -3,10 +3,7 @@ package io.pomelo.broker.queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.BrokerFixture;
-import io.pomelo.protocol.consumer.GetOffsetsRequest;
-import io.pomelo.protocol.consumer.GetOffsetsResponse;
-import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueRange;
@@ -14,6 +11,8 @@ import io.pomelo.protocol.metadata.TopicConfig;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A name gets an offset base even if this group has never had the deleted topic. */
 class RecreatedTopicTest {
@@ -42,7 +41,30 @@ class RecreatedTopicTest {
     fixture.advanceMs(5000);
     fixture.restart();
 
-    assertThat(readBase("orders")).isPositive().isEqualTo(base);
+    assertThat(readBase(fixture, "orders")).isPositive().isEqualTo(base);
+  }
+
+  /** Format version 2 could not record the ends of the restored queues. */
+  @ParameterizedTest
+  @CsvSource({"60, true", "200000, false"})
+  void recentRestoreOfAnOldBackupGetsABaseAtTheUpgrade(long ageSeconds, boolean hasBase) {
+    try (BrokerFixture restored =
+        new BrokerFixture(BrokerFixture.DEFAULT_OPTIONS, 0, FormatVersion.V2)) {
+      restored.createTopic("orders", 1);
+      restored.log.setRestoreGeneration(restored.getWallTimeMs() / 1000 - ageSeconds);
+      restored.restart();
+      assertThat(readBase(restored, "orders")).isZero();
+
+      restored.log.raiseFormatVersion(restored.getBroker());
+      restored.runUntilIdle();
+      long base = readBase(restored, "orders");
+      restored.publishCheckpoint();
+      restored.advanceMs(5000);
+      restored.restart();
+
+      assertThat(base > 0).isEqualTo(hasBase);
+      assertThat(readBase(restored, "orders")).isEqualTo(base);
+    }
   }
 
   private static ClusterMetadata createAndDelete(ClusterMetadata metadata, String name) {
@@ -54,16 +76,12 @@ class RecreatedTopicTest {
 
   private long createTopicAndReadBase(String name) {
     fixture.createTopic(name, 1);
-    return readBase(name);
+    return readBase(fixture, name);
   }
 
-  private long readBase(String name) {
+  private static long readBase(BrokerFixture fixture, String name) {
     int queueId =
         fixture.getBroker().getMetadata().getTopic(name).listQueues().getFirst().queueId();
-    return fixture
-        .executeRequest(
-            new RecordingConnection(), FrameType.GET_OFFSETS, new GetOffsetsRequest("", 0, queueId))
-        .decodeBody(GetOffsetsResponse::decode)
-        .getOffsetBase();
+    return fixture.getBroker().getQueues().listOffsetEpochs(queueId).getLast().base();
   }
 }

@@ -5,6 +5,7 @@ import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.consumer.origin.MessageOrigin;
 import io.pomelo.connector.message.DeliveryOrigin;
 import io.pomelo.connector.message.EncodedMessage;
+import io.pomelo.connector.message.HostAddress;
 import io.pomelo.connector.message.RocketMqMessage;
 import io.pomelo.connector.message.StoreLocation;
 import io.pomelo.protocol.TopicNames;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A message that was read from {@code queue}.
  *
+ * @param recordId the id of the record in the log of the owner
  * @param address null unless the record is an {@link AddressedCopy}
  */
 public record LocatedMessage(
@@ -28,6 +30,7 @@ public record LocatedMessage(
     boolean isTimer,
     MessageId messageId,
     LocalQueue queue,
+    long recordId,
     @Nullable Address address) {
   /** The consumer group of a copy, and the native id of its original, which may be empty. */
   public record Address(String consumerGroup, String originalId) {}
@@ -37,8 +40,12 @@ public record LocatedMessage(
       Gateway gateway, LocalQueue queue, ByteBuf buffer, int index, long offset, long position) {
     MessageId messageId =
         gateway.getMessageId(queue.getGroupId(), position).toOriginalId(buffer, index);
-    // A moved queue's history has its original position until it is copied.
-    int storeGroupId = messageId.position() == position ? messageId.groupId() : queue.getGroupId();
+    // Only the group that has stored a message first can follow it across several moves. A moved
+    // queue's history has no other position until it is copied.
+    boolean namesOrigin =
+        messageId.position() == position
+            || (messageId.belongsTo(gateway.getMetadata())
+                && !gateway.getStoreHost(messageId.groupId()).equals(HostAddress.UNKNOWN));
     String addressee = AddressedCopy.findAddressee(buffer, index);
     long dueAtMs = MessageRecord.getDeliverAtMs(buffer, index);
     return new LocatedMessage(
@@ -49,13 +56,14 @@ public record LocatedMessage(
             queue.topic().topicId(),
             queue.getNumber(),
             offset,
-            position,
-            gateway.getStoreHost(storeGroupId),
+            namesOrigin ? messageId.position() : position,
+            gateway.getStoreHost(namesOrigin ? messageId.groupId() : queue.getGroupId()),
             dueAtMs > 0 ? dueAtMs : MessageFilter.getTimeMs(buffer, index)),
         MessageRecord.getKeyHash(buffer, index),
         dueAtMs != MessageRecord.NOT_DELAYED,
         messageId,
         queue,
+        position,
         addressee == null
             ? null
             : new Address(
@@ -78,7 +86,7 @@ public record LocatedMessage(
 
   /** Encodes the message for a lookup or a transaction's check. */
   public EncodedMessage encodeMessage() {
-    return new EncodedMessage(message, location, keyHash, null, null);
+    return new EncodedMessage(message, location, recordId, keyHash, null, null);
   }
 
   /** Encodes the message for a consumer. */
@@ -86,6 +94,7 @@ public record LocatedMessage(
     return new EncodedMessage(
         message,
         location,
+        recordId,
         keyHash,
         TopicNames.isRetryTopic(location.topic()) ? DeliveryOrigin.ofRetry(message) : getOrigin(),
         address == null ? null : address.consumerGroup());

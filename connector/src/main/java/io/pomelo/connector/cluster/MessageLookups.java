@@ -16,7 +16,7 @@ import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +24,13 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a message by its record id, which RocketMQ clients know as the commit log offset. */
 public final class MessageLookups {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
   private final Gateway gateway;
   private final RecordSearches searches;
   private final MessageReader reader;
@@ -50,9 +53,52 @@ public final class MessageLookups {
    * moved, or fails with MESSAGE_NOT_FOUND.
    */
   public CompletableFuture<LocatedMessage> readMessage(long position) {
+    return readMessage(
+        position, gateway.getMonotonicNanos() + gateway.getCluster().getRequestTimeout().toNanos());
+  }
+
+  /** A lookup that a split or a move has overtaken is repeated until {@code deadlineNanos}. */
+  private CompletableFuture<LocatedMessage> readMessage(long position, long deadlineNanos) {
+    ClusterMetadata usedMetadata = gateway.getMetadata();
     // A message moves through the sources in this order, so none is missed in transit.
     return findMessage(gateway.getGroupId(), position, List.of(Source.values()))
-        .thenApply(found -> requireMessage(found, position));
+        .thenApply(found -> requireMessage(found, position))
+        .exceptionallyCompose(
+            failure -> {
+              boolean isOvertaken = OwnerRequests.isMissingQueue(failure);
+              if (!isOvertaken && !isNotFound(failure)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              return gateway
+                  .getOwners()
+                  .refreshMetadata(gateway.getGroupId())
+                  .thenCompose(
+                      _ -> {
+                        if (!isOvertaken && hasSameLayout(usedMetadata, gateway.getMetadata())) {
+                          return CompletableFuture.failedFuture(failure);
+                        }
+                        if (gateway.getMonotonicNanos() - deadlineNanos >= 0) {
+                          throw new PomeloException(
+                              ErrorCode.TIMEOUT,
+                              "a split or a move has overtaken the lookup of commit log offset "
+                                  + position);
+                        }
+                        return gateway
+                            .waitFor(RETRY_DELAY)
+                            .thenCompose(_ -> readMessage(position, deadlineNanos));
+                      });
+            });
+  }
+
+  private static boolean hasSameLayout(ClusterMetadata used, ClusterMetadata current) {
+    return used.getAppliedMoveIds().equals(current.getAppliedMoveIds())
+        && used.getShards().version() == current.getShards().version()
+        && current.streamTopics().noneMatch(topic -> topic.hasQueueOpenedAfter(used.getVersion()));
+  }
+
+  private static boolean isNotFound(Throwable failure) {
+    return Failures.unwrapFailure(failure) instanceof PomeloException e
+        && e.getErrorCode() == ErrorCode.MESSAGE_NOT_FOUND;
   }
 
   /**
@@ -67,7 +113,16 @@ public final class MessageLookups {
         .loadMetadata()
         .thenCompose(
             metadata -> {
-              List<Integer> groupIds = gateway.getQueues().getOwnerGroupIds();
+              // A moved message has the position of the group that stored it first.
+              List<Integer> groupIds =
+                  Stream.of(
+                          Stream.of(gateway.getGroupId()),
+                          gateway.getQueues().getOwnerGroupIds().stream(),
+                          metadata.getShards().shards().stream()
+                              .flatMap(shard -> shard.formerGroupIds().stream()))
+                      .flatMap(ids -> ids)
+                      .distinct()
+                      .toList();
               boolean isUnambiguous = groupIds.size() == 1 && !hasMoves(metadata);
               return LeaderRequests.findFirst(
                   groupIds,
@@ -113,11 +168,7 @@ public final class MessageLookups {
         .loadMetadata()
         .thenCompose(
             metadata -> {
-              List<Integer> groupIds =
-                  new ArrayList<>(metadata.getShards().listLaterOwners(storeGroupId));
-              if (metadata.getTopology().findGroup(storeGroupId) != null) {
-                groupIds.addFirst(storeGroupId);
-              }
+              List<Integer> groupIds = listHolders(metadata, storeGroupId);
               LocateMessageRequest request =
                   new LocateMessageRequest(
                       position,
@@ -130,25 +181,46 @@ public final class MessageLookups {
                       searches
                           .locateMessage(groupId, request)
                           .thenCompose(
-                              location -> searchLocation(groupId, position, location, sources))
+                              location ->
+                                  searchLocation(
+                                      groupId,
+                                      gateway.getMessageId(storeGroupId, position),
+                                      location,
+                                      sources))
                           .exceptionallyCompose(
                               failure ->
-                                  Failures.unwrapFailure(failure) instanceof PomeloException e
-                                          && e.getErrorCode() == ErrorCode.MESSAGE_NOT_FOUND
+                                  isNotFound(failure)
                                       ? CompletableFuture.completedFuture(Optional.empty())
                                       : CompletableFuture.failedFuture(failure)));
             });
   }
 
+  /** A former owner has a shard's history until the present one has copied it. */
+  private static List<Integer> listHolders(ClusterMetadata metadata, int storeGroupId) {
+    return Stream.of(
+            Stream.of(storeGroupId),
+            metadata.getShards().listLaterOwners(storeGroupId).stream(),
+            metadata.getShards().shards().stream()
+                .filter(
+                    shard ->
+                        shard.groupId() == storeGroupId
+                            || shard.formerGroupIds().contains(storeGroupId))
+                .flatMap(shard -> shard.formerGroupIds().stream()))
+        .flatMap(ids -> ids)
+        .distinct()
+        .filter(groupId -> metadata.getTopology().findGroup(groupId) != null)
+        .toList();
+  }
+
   private CompletableFuture<Optional<LocatedMessage>> searchLocation(
-      int groupId, long position, MessageLocation location, List<Source> sources) {
+      int groupId, MessageId id, MessageLocation location, List<Source> sources) {
     if (location.move() instanceof MessageLocation.HandedOver moved) {
       return sources.contains(Source.QUEUE)
-          ? fetchMovedMessage(gateway.getMessageId(groupId, position), moved)
+          ? fetchMovedMessage(id, moved)
           : CompletableFuture.completedFuture(Optional.empty());
     }
     long recordId =
-        location.move() instanceof MessageLocation.Imported copy ? copy.recordId() : position;
+        location.move() instanceof MessageLocation.Imported copy ? copy.recordId() : id.position();
     return LeaderRequests.findFirst(
         sources, source -> searchSource(groupId, source, recordId, location));
   }

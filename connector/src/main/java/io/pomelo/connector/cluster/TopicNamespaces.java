@@ -97,6 +97,13 @@ public final class TopicNamespaces {
     return waiter.thenRun(() -> checkNamespace(namespace, topic));
   }
 
+  /** Returns whether {@link #claimTopic} would ask the controller for an owner. */
+  public boolean isClaimable(Principal principal, String topic) {
+    return findOwner(topic) == null
+        && !topic.startsWith(SYSTEM_TOPIC_PREFIX)
+        && mayClaim(principal, topic);
+  }
+
   /** Like {@link #claimTopic}, for a consumer group. It creates the retry topic. */
   public CompletableFuture<?> claimGroup(Principal principal, String namespace, String group) {
     String topic = TopicNames.getRetryTopic(group);

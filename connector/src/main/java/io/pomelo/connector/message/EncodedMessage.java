@@ -52,6 +52,7 @@ public final class EncodedMessage {
   public EncodedMessage(
       RocketMqMessage stored,
       StoreLocation location,
+      long recordId,
       long keyHash,
       @Nullable DeliveryOrigin origin,
       @Nullable String addressee) {
@@ -66,7 +67,7 @@ public final class EncodedMessage {
     byte[] topic = location.topic().getBytes(UTF_8);
     byte[] properties = MessageProperties.encodeForDelivery(message.getProperties(), origin);
     offset = location.offset();
-    recordId = location.position();
+    this.recordId = recordId;
     storedAtMs = location.storedAtMs();
     tag = message.getProperty(MessageProperties.TAGS);
     propertiesLength = properties.length;

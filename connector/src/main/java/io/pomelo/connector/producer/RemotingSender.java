@@ -70,6 +70,11 @@ public record RemotingSender(
     String processId = findProcessId(messages.getFirst());
     long clientId =
         Fingerprints.hashFields(principalName, address.getHostString(), processId, producerGroup);
+    // After a move, queues of several brokers can have one number and one group. A node of release
+    // 0.3 omits the broker.
+    String queueName =
+        queueNumber
+            + (gateway.getMetadata().getShards().isEnabled() ? " of " + selected.brokerName() : "");
     List<StockMessage> converted = new ArrayList<>();
     for (RocketMqMessage message : messages) {
       long dueTimeMs = DueTimes.computeDueTimeMs(message.getProperties(), gateway.getWallTimeMs());
@@ -95,7 +100,7 @@ public record RemotingSender(
                   bornAtMs,
                   bornAtMs <= SendAge.NO_BORN_TIME
                       ? null
-                      : describeTiming(clientId, topic, queueNumber, message),
+                      : describeTiming(clientId, topic, queueName, message),
                   /* hasGeneratedId= */ false,
                   Tracking.TRACKED,
                   Fingerprints.identifyTimer(
@@ -129,9 +134,9 @@ public record RemotingSender(
    * The request does not show whether a selector chose its queue, so every send keeps its order.
    */
   private Timing describeTiming(
-      long clientId, String topic, int queueNumber, RocketMqMessage message) {
+      long clientId, String topic, String queueName, RocketMqMessage message) {
     String orderKey = message.getProperty(MessageProperties.SHARDING_KEY);
-    String orderScope = topic + (orderKey.isEmpty() ? " queue " + queueNumber : " key " + orderKey);
+    String orderScope = topic + (orderKey.isEmpty() ? " queue " + queueName : " key " + orderKey);
     return new Timing(
         clientId,
         address.getPort(),

@@ -38,8 +38,10 @@ public record GetOffsetsResponse(
     QueueAncestry ancestry,
     long appliedPosition)
     implements Encodable {
-  /** Further below a base, an offset may belong to a lost history that had a restore of its own. */
-  private static final long MAX_GAP_SIZE = 10_000_000;
+  /**
+   * Further beyond its epoch's end, an offset may belong to a history with a restore of its own.
+   */
+  private static final long MAX_LOST_COUNT = 10_000_000;
 
   public GetOffsetsResponse {
     ancestry = hashRange == null ? QueueAncestry.NONE : ancestry;
@@ -71,7 +73,8 @@ public record GetOffsetsResponse(
    * epoch. The messages beyond an earlier epoch's end were lost, and others have their offsets.
    *
    * <p>An offset in the gap just below the next base was computed backward, as in {@code maxOffset
-   * - 1000}, and precedes all messages.
+   * - 1000}, and precedes all messages. So does that of an unknown epoch, which may have left this
+   * history at any message.
    */
   public long resolveClientOffset(long clientOffset) {
     long endOffset = Long.MAX_VALUE;
@@ -80,13 +83,15 @@ public record GetOffsetsResponse(
       OffsetEpoch epoch = epochs.get(i);
       if (clientOffset >= epoch.base()) {
         long offset = clientOffset - epoch.base();
-        long gapSize = Math.min(offset - endOffset, MAX_GAP_SIZE);
-        return nextBase - clientOffset < gapSize ? 0 : Math.min(offset, endOffset);
+        long excess = offset - endOffset;
+        return excess > Math.min(nextBase - clientOffset, MAX_LOST_COUNT)
+            ? 0
+            : Math.min(offset, endOffset);
       }
       nextBase = epoch.base();
       endOffset = epoch.firstOffset();
     }
-    return Math.min(clientOffset, endOffset);
+    return epochs.isEmpty() ? clientOffset : 0;
   }
 
   @Override

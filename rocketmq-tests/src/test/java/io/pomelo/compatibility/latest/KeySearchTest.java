@@ -8,6 +8,7 @@ import io.pomelo.client.Producer;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.compatibility.Scenario;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.rocketmq.client.consumer.DefaultMQPullConsumer;
@@ -41,6 +42,32 @@ class KeySearchTest extends Scenario {
         .containsExactly("plain");
     assertThat(getBodies(tool.queryMessage(topic, "order-1", 9, fromMs, toMs).getMessageList()))
         .containsExactly("plain", "overdue");
+  }
+
+  /** A node learns of a split up to a second after its replica. */
+  @Test
+  void searchFindsTheMessagesOfQueuesThatWereJustSplit() throws Exception {
+    PomeloClient client = openNativeClient();
+    client.newAdminClient().createTopic(topic, 2, TopicSettings.NONE);
+    producer = addResource(client.newProducer());
+    List<String> bodies = createBodies(32);
+    for (String body : bodies) {
+      producer.send(createBuilder(body).key(body).property("KEYS", "order-1").build());
+    }
+    DefaultMQPullConsumer tool = startPullConsumer(group);
+    awaitAssertion(
+        () ->
+            assertThat(tool.queryMessage(topic, "order-1", 64, 0, Long.MAX_VALUE).getMessageList())
+                .hasSize(32));
+
+    for (int queueCount = 4; queueCount <= 32; queueCount *= 2) {
+      client.newAdminClient().getGrowth().raiseQueueCount(topic, queueCount);
+
+      assertThat(
+              getBodies(
+                  tool.queryMessage(topic, "order-1", 64, 0, Long.MAX_VALUE).getMessageList()))
+          .containsExactlyInAnyOrderElementsOf(bodies);
+    }
   }
 
   private void sendOtherMessages() {

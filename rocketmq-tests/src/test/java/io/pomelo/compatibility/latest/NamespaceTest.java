@@ -9,6 +9,7 @@ import io.pomelo.compatibility.TestCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.rocketmq.client.consumer.DefaultMQPullConsumer;
 import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
 import org.apache.rocketmq.client.exception.MQBrokerException;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
@@ -111,6 +112,29 @@ class NamespaceTest extends Scenario {
     List<MessageExt> staging = consumeBroadcast("staging", topic);
     awaitBodies(consumeBroadcast("production", topic), createBodies(8));
     assertThat(staging).isEmpty();
+  }
+
+  /** Its heartbeats name no topic. */
+  @Test
+  @SuppressWarnings("deprecation")
+  void pullConsumerClaimsItsTopicBeforeAnotherNamespaceSends() throws Exception {
+    DefaultMQPullConsumer consumer = new DefaultMQPullConsumer(group);
+    configureClient(consumer);
+    consumer.setNamespaceV2("staging");
+    consumer.start();
+    addResource(consumer::shutdown);
+
+    // A pull does not wait for a slow controller.
+    awaitAssertion(
+        () -> {
+          consumer.pull(consumer.fetchSubscribeMessageQueues(topic).iterator().next(), "*", 0, 1);
+          assertThat(admin.describeCluster().getAttributes().getValues(topic))
+              .containsEntry("namespace", "staging");
+        });
+
+    DefaultMQProducer producer = startProducer("production", new DefaultMQProducer(group));
+    assertThatThrownBy(() -> producer.send(createMessage("refused")))
+        .hasMessageContaining("belongs to namespace 'staging'");
   }
 
   private List<MessageExt> consumeBroadcast(String namespace, String topicName) throws Exception {

@@ -552,11 +552,32 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "remoting-broadcast-lite-pull-skips-child",
-      message = "messages after the restart")
   void broadcastLitePullThatRestartsBeforeItPollsAChildSkipsNothing() throws Exception {
     sendMessage("created", childKeyProperty);
+    sendMessage("own", "");
+    splitQueue();
+    for (int startCount = 0; startCount < 2; startCount++) {
+      reconnectConsumer();
+      setClientOffsets(Map.of(new MessageQueue(topic, "group-0", 1), -1L));
+      sendHeartbeat(LITE_PULL, BROADCASTING);
+      queueNumber = 0;
+      assertThat(pullLiteBodies(0)).isEmpty();
+      queueNumber = 1;
+      queryEndOffset();
+      assertThat(pullLiteBodies(2)).containsExactly("created");
+      queueNumber = 0;
+      for (int pullCount = 0; pullCount < 3; pullCount++) {
+        assertThat(pullLiteBodies(0)).as("messages before a commit in the child").isEmpty();
+      }
+    }
+
+    setClientOffsets(Map.of(new MessageQueue(topic, "group-0", 1), 1L));
+
+    awaitAssertion(() -> assertThat(pullLiteBodies(0)).containsExactly("own"));
+  }
+
+  @Test
+  void broadcastLitePullNeedsNoCommitInAChildWithoutInheritedMessages() throws Exception {
     sendMessage("own", "");
     splitQueue();
     sendHeartbeat(LITE_PULL, BROADCASTING);
@@ -564,18 +585,66 @@ class OffsetSequenceTest extends Scenario {
     assertThat(pullLiteBodies(0)).isEmpty();
     queueNumber = 1;
     queryEndOffset();
-    assertThat(pullLiteBodies(2)).containsExactly("created");
-    queueNumber = 0;
-    assertThat(pullLiteBodies(0)).containsExactly("own");
+    assertThat(pullLiteBodies(1)).isEmpty();
 
-    // The application has polled and committed only the parent's message.
+    queueNumber = 0;
+    awaitAssertion(() -> assertThat(pullLiteBodies(0)).containsExactly("own"));
+  }
+
+  @Test
+  void broadcastConsumerThatFindsATopicLateOrSendsNoHeartbeatStartsAtItsStart() throws Exception {
+    long topicCreationMs = System.currentTimeMillis() - 5000;
+    sendMessages(1);
+    // A queue whose messages are all from the last 60 s counts as new.
+    Thread.sleep(62_000);
+    long startMs = System.currentTimeMillis();
+    sendMessages(3);
+    // A start includes the messages of its own millisecond.
+    Thread.sleep(5);
+
+    setBroadcastStart(startMs);
+    // The scheduled heartbeat, which makes start() omit its own, does not have the consumer yet.
+    assertSuccess(
+        consumer.invokeRequest(RequestCode.HEART_BEAT, Map.of(), "{\"clientID\":\"member\"}"));
+    queryEndOffset();
+    List<String> withoutHeartbeat = pullBodies(4);
     reconnectConsumer();
-    sendHeartbeat(LITE_PULL, BROADCASTING);
-    assertThat(pullLiteBodies(2)).isEmpty();
-    queueNumber = 1;
+    setBroadcastStart(topicCreationMs);
+    sendHeartbeat(PUSH, BROADCASTING);
     queryEndOffset();
 
-    assertThat(pullLiteBodies(2)).as("messages after the restart").containsExactly("created");
+    assertThat(List.of(withoutHeartbeat.size(), pullBodies(4).size())).containsExactly(3, 4);
+  }
+
+  private void setBroadcastStart(long startMs) {
+    ConsumerRunningInfo info = new ConsumerRunningInfo();
+    info.getProperties().put("consumeFromWhere", "CONSUME_FROM_LAST_OFFSET");
+    info.getProperties().put("messageModel", BROADCASTING);
+    info.getProperties().put(ConsumerRunningInfo.PROP_CONSUMER_START_TIMESTAMP, "" + startMs);
+    info.getSubscriptionSet().add(new SubscriptionData(topic, "*"));
+    consumer.setResponseBody(RequestCode.GET_CONSUMER_RUNNING_INFO, info.encode());
+  }
+
+  @Test
+  void newGroupWhoseClockIsAheadStartsBeforeALateFirstHeartbeat() throws Exception {
+    fillLongQueue();
+    Map<String, ?> retrySubscription =
+        Map.of(
+            "topic",
+            "%RETRY%" + group,
+            "subString",
+            "*",
+            "subVersion",
+            System.currentTimeMillis() + 600_000);
+    sendMessages(3);
+    Thread.sleep(5);
+
+    sendHeartbeat(
+        PUSH, CLUSTERING, List.of(Map.of("topic", topic, "subString", "*"), retrySubscription));
+
+    assertThat(Long.parseLong(queryOffset(consumer)))
+        .as("start of the group")
+        .isLessThanOrEqualTo(101_000);
   }
 
   @Test
@@ -636,8 +705,7 @@ class OffsetSequenceTest extends Scenario {
     info.getSubscriptionSet().add(new SubscriptionData(topic, "*"));
     info.getProperties()
         .put(ConsumerRunningInfo.PROP_CONSUMER_START_TIMESTAMP, "" + System.currentTimeMillis());
-    assertSuccess(
-        consumer.invokeRequest(RequestCode.HEART_BEAT, Map.of(), "{\"clientID\":\"member\"}"));
+    sendHeartbeat(PUSH, BROADCASTING, List.of(Map.of("topic", "other", "subString", "*")));
     sendMessages(3);
     // A start includes the messages of its own millisecond.
     Thread.sleep(5);
@@ -646,7 +714,11 @@ class OffsetSequenceTest extends Scenario {
     otherQueue.setLastConsumeTimestamp(System.currentTimeMillis());
     info.getMqTable().put(new MessageQueue(topic, "group-1", 0), otherQueue);
     consumer.setResponseBody(RequestCode.GET_CONSUMER_RUNNING_INFO, info.encode());
-    sendHeartbeat(PUSH, BROADCASTING);
+    sendHeartbeat(
+        PUSH,
+        BROADCASTING,
+        List.of(
+            Map.of("topic", "other", "subString", "*"), Map.of("topic", topic, "subString", "*")));
     sendMessages(1);
     queryEndOffset();
 

@@ -427,7 +427,6 @@ class RepeatedSendTest extends Scenario {
 
   /** Another thread's timeout closes the shared connection, so a retry can have only 10 ms left. */
   @Test
-  @ExpectedFailure(bug = "remoting-delayed-send-stored-late", message = "messages of the key")
   void retryAtTheEndOfItsTimeoutIsNotStoredBehindItsSuccessor() throws Exception {
     createTopic(1);
     Message message = createMessage("first", SHARDING_KEY, "order-1");

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,7 @@ final class KeySearch {
       new TreeMap<>(
           Comparator.comparingLong(MessageId::position).thenComparingInt(MessageId::groupId));
   private long resultBytes;
+  private boolean isOvertaken;
 
   KeySearch(Gateway gateway, MessageReader reader, RemotingRequest request) {
     this.gateway = gateway;
@@ -91,7 +93,50 @@ final class KeySearch {
     startNanos = gateway.getMonotonicNanos();
   }
 
-  CompletableFuture<RemotingResponse> searchQueues(List<Row> rows) {
+  /** Searches the queues of {@code rowReader}, and again if a split has taken keys from any. */
+  CompletableFuture<RemotingResponse> searchQueues(
+      Supplier<CompletableFuture<List<Row>>> rowReader) {
+    return AsyncLoop.repeatStep(
+            () ->
+                rowReader
+                    .get()
+                    .thenCompose(rows -> scanQueues(rows).thenCompose(_ -> checkSplit(rows)))
+                    .thenApply(
+                        isSplit -> {
+                          isOvertaken = isSplit;
+                          return isSplit && !isFull() && !hasExceeded(MAX_SCAN_SECONDS);
+                        }))
+        .thenApply(_ -> createResponse());
+  }
+
+  /** The owners know of a split before this node does. */
+  private CompletableFuture<Boolean> checkSplit(List<Row> rows) {
+    if (!gateway.getMetadata().getShards().isEnabled()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return LeaderRequests.runForEach(
+            rows.stream()
+                .map(row -> gateway.getQueues().updateQueue(row.queue()).getGroupId())
+                .distinct()
+                .toList(),
+            gateway.getOwners()::refreshMetadata)
+        .thenApply(
+            _ ->
+                rows.stream()
+                    .map(Row::queue)
+                    .anyMatch(
+                        queue ->
+                            !gateway
+                                .getQueues()
+                                .updateQueue(queue)
+                                .metadata()
+                                .hashRange()
+                                .equals(queue.metadata().hashRange())));
+  }
+
+  private CompletableFuture<?> scanQueues(List<Row> rows) {
+    windows.clear();
+    deferredWindows.clear();
     rows.forEach(
         row -> addWindow(windows, row, row.offsets().startOffset(), row.offsets().endOffset()));
     long keyHash = KeyHash.hashKey(key.getBytes(UTF_8));
@@ -113,8 +158,7 @@ final class KeySearch {
                       collectMatches(row, page);
                       return !isFull() && !hasExceeded(MAX_SCAN_SECONDS);
                     }))
-        .thenCompose(_ -> AsyncLoop.repeatStep(this::scanNextWindow))
-        .thenApply(_ -> createResponse());
+        .thenCompose(_ -> AsyncLoop.repeatStep(this::scanNextWindow));
   }
 
   private static void addWindow(
@@ -228,7 +272,7 @@ final class KeySearch {
       return "it has reached the limit of %d messages or %d MiB"
           .formatted(MAX_RESULT_COUNT, MAX_RESULT_BYTES >> 20);
     }
-    return windows.isEmpty() && deferredWindows.isEmpty()
+    return windows.isEmpty() && deferredWindows.isEmpty() && !isOvertaken
         ? null
         : "its scan has reached the time limit";
   }

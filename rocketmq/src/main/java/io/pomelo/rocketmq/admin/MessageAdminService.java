@@ -36,7 +36,7 @@ public final class MessageAdminService {
         RequestCode.QUERY_MESSAGE,
         request -> {
           KeySearch search = new KeySearch(gateway, reader, request);
-          return tables.readRows(request.getTopic(), "").thenCompose(search::searchQueues);
+          return search.searchQueues(() -> tables.readRows(request.getTopic(), ""));
         });
   }
 

@@ -3,6 +3,7 @@ package io.pomelo.rocketmq.consumer;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.connector.cluster.LocalTopic;
+import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.QueueAncestry;
@@ -14,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The consumer passes no offset below a queue's last split until it has started the other
  * children. Its offset in the parent, up to the split, is therefore where it has to start a child,
- * and that holds after a restart of the client or the node too.
+ * and that holds after a restart of the client or the node too. A lite-pull consumer stores only
+ * offsets that it has polled, so it must also have committed in each child that has given it a
+ * message.
  */
 final class BroadcastSplits {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -33,7 +37,7 @@ final class BroadcastSplits {
   /** Half of the time for which a lite-pull consumer waits for a response. */
   private static final long MAX_CORRECTION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** Four times the default interval of route queries. An application may have paused a queue. */
+  /** Four times the default interval of route queries and of heartbeats. */
   private static final long MAX_PARENT_WAIT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   /** The pulls of one queue with one hash range. */
@@ -47,6 +51,13 @@ final class BroadcastSplits {
 
     private boolean hasStartedChildren;
 
+    // In a queue's first visit, these describe a lite-pull consumer's pulls, until a restart would
+    // skip no inherited message.
+    private int parentIndex = QueueAncestry.NO_PARENT;
+    private boolean hasMessage;
+    private boolean hasBufferedMessage;
+    private boolean survivesRestart;
+
     private Visit(HashRange hashRange, long startNanos) {
       this.hashRange = hashRange;
       this.startNanos = startNanos;
@@ -59,6 +70,7 @@ final class BroadcastSplits {
   private final Map<Integer, List<Visit>> visitsByIndex = new HashMap<>();
 
   private final BitSet startedNumbers = new BitSet();
+  private boolean isAwaitingReport;
 
   BroadcastSplits(Gateway gateway) {
     this.gateway = gateway;
@@ -98,18 +110,71 @@ final class BroadcastSplits {
       visit.firstOffset = OptionalLong.of(pull.getOffset());
       startedNumbers.set(queue.getNumber());
     }
+    Visit firstVisit = getFirstVisit(queue);
+    if (pull.isLitePull() && !firstVisit.survivesRestart) {
+      recordLitePull(firstVisit, pull, ancestry);
+    }
     if (visit.hasStartedChildren
         || pull.getOffset() >= ancestry.lastSplitOffset()
         || !readsAllQueues(pull)) {
       return;
     }
+    boolean isOverdue = gateway.getMonotonicNanos() - visit.startNanos > MAX_PARENT_WAIT_NANOS;
+    // A client without a heartbeat may be a tool that reads one queue.
     visit.hasStartedChildren =
-        gateway.getMonotonicNanos() - visit.startNanos > MAX_PARENT_WAIT_NANOS
-            || gateway.getQueues().getTopicOf(queue).getQueues().stream()
-                .allMatch(other -> startedNumbers.get(other.getNumber()));
+        (isOverdue && pull.getSession().findConsumer(pull.getGroup()) == null)
+            || (gateway.getQueues().getTopicOf(queue).getQueues().stream()
+                    .allMatch(other -> startedNumbers.get(other.getNumber()))
+                && (!pull.isLitePull() || checkCommits(pull, isOverdue)));
     if (!visit.hasStartedChildren) {
       pull.deferTo(pull.getOffset(), POLL_INTERVAL);
     }
+  }
+
+  private static void recordLitePull(Visit visit, Pull pull, QueueAncestry ancestry) {
+    long endOffset = ancestry.inheritedEndOffset();
+    visit.parentIndex = ancestry.parentIndex();
+    // The client buffers a response before it pulls again.
+    visit.hasBufferedMessage = visit.hasMessage;
+    visit.survivesRestart = !visit.hasMessage && pull.getOffset() >= endOffset;
+    var _ =
+        pull.thenRun(
+            () -> {
+              visit.hasMessage |= pull.getDeliveredEndOffset() > 0;
+              visit.survivesRestart |= !visit.hasMessage && pull.getOffset() >= endOffset;
+            });
+  }
+
+  /**
+   * Returns whether a restart of the lite-pull consumer would skip nothing in the children of the
+   * pull's queue, and otherwise asks it for its offsets.
+   *
+   * @param isOverdue whether a buffered message suffices, for an application that commits rarely.
+   *     It polls that before any later response, and a commit of all queues then includes it
+   */
+  private boolean checkCommits(Pull pull, boolean isOverdue) {
+    LocalQueue parent = pull.getQueue();
+    Map<MessageQueue, Visit> children = new HashMap<>();
+    for (LocalQueue queue : gateway.getQueues().getTopicOf(parent).getQueues()) {
+      Visit visit = getFirstVisit(queue);
+      if (visit.parentIndex == parent.metadata().index()
+          && !visit.survivesRestart
+          && !(isOverdue && visit.hasBufferedMessage)) {
+        children.put(queue.toMessageQueue(), visit);
+      }
+    }
+    if (!children.isEmpty() && !isAwaitingReport) {
+      isAwaitingReport = true;
+      var _ =
+          ConsumerReport.fetchOffsets(pull.getSession(), pull.getGroup(), parent.topic().name())
+              .thenAccept(
+                  offsets ->
+                      children.forEach(
+                          (name, visit) ->
+                              visit.survivesRestart |= offsets.getOrDefault(name, 0L) > 0))
+              .whenComplete((_, _) -> isAwaitingReport = false);
+    }
+    return children.isEmpty();
   }
 
   private static boolean readsAllQueues(Pull pull) {
@@ -196,6 +261,10 @@ final class BroadcastSplits {
 
   private boolean hasTimedOut(long startNanos) {
     return gateway.getMonotonicNanos() - startNanos > MAX_CORRECTION_NANOS;
+  }
+
+  private Visit getFirstVisit(LocalQueue startedQueue) {
+    return Objects.requireNonNull(visitsByIndex.get(startedQueue.metadata().index())).getFirst();
   }
 
   /** Returns the latest visit, or a new one if {@code queue} has been split since. */

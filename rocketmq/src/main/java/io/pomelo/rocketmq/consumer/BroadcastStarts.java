@@ -333,36 +333,55 @@ final class BroadcastStarts {
   }
 
   /**
-   * A client sends no heartbeat to a broker group before it has the route of a topic there, or
-   * while it cannot reach the group. If that may have delayed the heartbeat, the consumer's start
-   * counts instead.
+   * Returns when the consumer has subscribed, or {@link Long#MAX_VALUE} if that is unknown. Its
+   * start counts instead of its heartbeat if anything may have delayed that: start() omits it while
+   * another is running, and a client sends none to a broker group before it has the route of a
+   * topic there, or while it cannot reach the group.
    */
   private CompletableFuture<Long> loadSubscriptionTimeMs(History history, Pull pull) {
-    long heartbeatMs =
-        pull.getSession().getSubscriptionTimeMs(pull.getGroup(), pull.getQueue().topic().name());
+    ClientSession session = pull.getSession();
+    LocalQueue queue = pull.getQueue();
+    long heartbeatMs = session.getSubscriptionTimeMs(pull.getGroup(), queue.topic().name());
     long contactMs = Math.min(heartbeatMs, gateway.getWallTimeMs());
     long minTimeMs = contactMs - SUBSCRIPTION_TIME_MARGIN_MS;
     return reader
-        .searchReplayOffset(pull.getQueue(), minTimeMs)
+        .searchReplayOffset(queue, minTimeMs)
         .thenCompose(
-            offset ->
-                offset > 0
-                        && pull.getSession()
-                            .hasSubscribedLate(pull.getGroup(), pull.getQueue().topic().name())
-                    ? CompletableFuture.completedFuture(heartbeatMs)
-                    : loadReport(history, pull)
-                        .thenApply(
-                            report -> {
-                              if (offset > 0
-                                  && !report.hasStartedElsewhere(
-                                      pull.getQueue().toMessageQueue().brokerName(),
-                                      contactMs - SEARCH_MARGIN_MS)) {
-                                return heartbeatMs;
-                              }
-                              return report.isTimeout()
-                                  ? minTimeMs
-                                  : Math.min(heartbeatMs, report.startAtEndMs());
-                            }));
+            offset -> {
+              boolean isNewQueue = offset == 0;
+              if (!isNewQueue && session.hasAddedTopic(pull.getGroup(), queue.topic().name())) {
+                return CompletableFuture.completedFuture(heartbeatMs);
+              }
+              return loadReport(history, pull)
+                  .thenCompose(
+                      report -> {
+                        if (report.isTimeout()) {
+                          return CompletableFuture.completedFuture(
+                              isNewQueue ? minTimeMs : heartbeatMs);
+                        }
+                        long startMs = Math.min(heartbeatMs, report.startAtEndMs());
+                        return isNewQueue || startMs >= minTimeMs
+                            ? CompletableFuture.completedFuture(startMs)
+                            : checkEarlyStart(pull, report, contactMs)
+                                .thenApply(isSubscribed -> isSubscribed ? startMs : heartbeatMs);
+                      });
+            });
+  }
+
+  /**
+   * Returns whether a consumer that was created long before {@code contactMs} has been subscribed
+   * since: it reads the topic on another broker, or is older than all messages of the queue.
+   */
+  private CompletableFuture<Boolean> checkEarlyStart(
+      Pull pull, ConsumerReport report, long contactMs) {
+    LocalQueue queue = pull.getQueue();
+    if (pull.getSession().hasSubscribedLate(pull.getGroup(), queue.topic().name())) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return report.hasStartedElsewhere(
+            queue.toMessageQueue().brokerName(), contactMs - SEARCH_MARGIN_MS)
+        ? CompletableFuture.completedFuture(true)
+        : reader.searchReplayOffset(queue, report.startAtEndMs()).thenApply(offset -> offset == 0);
   }
 
   /**

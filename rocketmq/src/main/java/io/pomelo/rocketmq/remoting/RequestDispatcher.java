@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -32,6 +33,24 @@ public final class RequestDispatcher {
   public void registerHandler(
       RequestCode code, Function<RemotingRequest, CompletableFuture<RemotingResponse>> handler) {
     handlers.put(code, handler);
+  }
+
+  /**
+   * Makes each request with {@code code} wait for the future of {@code preparation}, unless that is
+   * null. It is then checked again, and passed to the handler that is registered now.
+   */
+  public void addPreparation(
+      RequestCode code, Function<RemotingRequest, @Nullable CompletableFuture<?>> preparation) {
+    var handler = Objects.requireNonNull(handlers.get(code));
+    handlers.put(
+        code,
+        request -> {
+          CompletableFuture<?> wait = preparation.apply(request);
+          return wait == null
+              ? handler.apply(request)
+              : wait.thenRun(() -> requestCheck.accept(request))
+                  .thenCompose(_ -> handler.apply(request));
+        });
   }
 
   public void registerSynchronousHandler(

@@ -9,6 +9,8 @@ import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
+import io.pomelo.rocketmq.remoting.RemotingResponse;
+import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,6 +18,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What the client on one connection has declared. */
@@ -49,6 +52,13 @@ public final class ClientSession {
     return connection;
   }
 
+  /** Asks the client for the {@code ConsumerRunningInfo} of its consumer in {@code group}. */
+  public CompletableFuture<RemotingResponse> requestReport(String group) {
+    return connection.sendRequest(
+        RequestCode.GET_CONSUMER_RUNNING_INFO.getCode(),
+        Map.of("consumerGroup", group, "clientId", clientId, "jstackEnable", "false"));
+  }
+
   public long getConnectionId() {
     return connectionId;
   }
@@ -63,6 +73,13 @@ public final class ClientSession {
   /** Returns whether one of the connection's heartbeats has lacked the group's topic. */
   public boolean hasSubscribedLate(String group, String topic) {
     return getSubscriptionTimeMs(group, topic) > firstHeartbeatMs;
+  }
+
+  /** Returns whether a heartbeat has had the group with other topics, but without this one. */
+  public boolean hasAddedTopic(String group, String topic) {
+    long timeMs = getSubscriptionTimeMs(group, topic);
+    return subscriptionTimesByGroup.getOrDefault(group, Map.of()).values().stream()
+        .anyMatch(otherMs -> otherMs < timeMs);
   }
 
   void recordHeartbeat(long nowMs) {

@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
@@ -68,6 +69,9 @@ public final class SessionRegistry {
 
   /** Exceeds the clients' default heartbeat interval, and bounds the effect of a slow clock. */
   private static final long MAX_FIRST_HEARTBEAT_DELAY_MS = 35_000;
+
+  /** The lead of a client's clock that does not give its new group older messages. */
+  private static final long MAX_CLOCK_LEAD_MS = 1000;
 
   private static final Duration FILTER_REFRESH_INTERVAL = Duration.ofSeconds(2);
 
@@ -357,16 +361,7 @@ public final class SessionRegistry {
     PomeloException denial = session.getDenialsByGroup().get(group);
     var _ =
         session
-            .getConnection()
-            .sendRequest(
-                RequestCode.GET_CONSUMER_RUNNING_INFO.getCode(),
-                Map.of(
-                    "consumerGroup",
-                    group,
-                    "clientId",
-                    session.getClientId(),
-                    "jstackEnable",
-                    "false"))
+            .requestReport(group)
             .thenAccept(
                 report -> {
                   // A later heartbeat replaces the denial, and an unregistration removes it.
@@ -385,6 +380,29 @@ public final class SessionRegistry {
                     removeConsumer(session, group, /* mayReconnect= */ false);
                   }
                 });
+  }
+
+  /**
+   * Claims the unowned topic of a pull consumer, whose heartbeats need not name it. Returns null if
+   * {@code pull} needs no claim, or else a future that succeeds even if the claim fails.
+   */
+  public @Nullable CompletableFuture<?> claimPulledTopic(RemotingRequest pull) {
+    TopicNamespaces namespaces = gateway.getNamespaces();
+    if (pull.getNamespace().isEmpty()
+        || pull.getString("subscription", "").isEmpty()
+        || !namespaces.isClaimable(pull.getPrincipal(), pull.getTopic())) {
+      return null;
+    }
+    // Only a consumer's report shows whose namespace a shared connection states.
+    CompletableFuture<Boolean> claim =
+        getSession(pull)
+            .requestReport(pull.getGroup())
+            .thenCompose(
+                report ->
+                    namespaces.claimTopic(
+                        pull.getPrincipal(), parseNamespace(report), pull.getTopic()))
+            .handle((_, _) -> true);
+    return RetryTopicWait.limitWait(gateway, claim, () -> true);
   }
 
   private static String parseNamespace(RemotingResponse report) {
@@ -545,7 +563,11 @@ public final class SessionRegistry {
             .filter(version -> version > 0)
             .min()
             .orElse(nowMs);
-    return Math.clamp(clientTimeMs, nowMs - MAX_FIRST_HEARTBEAT_DELAY_MS, nowMs);
+    long minTimeMs = nowMs - MAX_FIRST_HEARTBEAT_DELAY_MS;
+    // A clock that is ahead says nothing about the heartbeat's delay.
+    return clientTimeMs > nowMs + MAX_CLOCK_LEAD_MS
+        ? minTimeMs
+        : Math.clamp(clientTimeMs, minTimeMs, nowMs);
   }
 
   private void addConsumer(ClientSession session, ConsumerData consumer) {

@@ -171,7 +171,8 @@ class KeySearchTimeLimitTest {
             new QueueDescription(0, 0, endOffset, QueueDescription.NO_SUBSCRIPTION),
             0);
 
-    CompletableFuture<RemotingResponse> response = search.searchQueues(List.of(row));
+    CompletableFuture<RemotingResponse> response =
+        search.searchQueues(() -> CompletableFuture.completedFuture(List.of(row)));
     runtime.advanceMs(CLIENT_TIMEOUT_MS);
 
     assertThat(response).isDone();

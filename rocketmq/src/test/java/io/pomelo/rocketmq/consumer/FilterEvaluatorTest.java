@@ -139,6 +139,7 @@ class FilterEvaluatorTest {
         new RocketMqMessage(
             new Envelope(0, HostAddress.UNKNOWN, 0, 0), new HashMap<>(), new byte[0]),
         new StoreLocation("orders", 0, 0, offset, 0, HostAddress.UNKNOWN, 0),
+        /* recordId= */ 0,
         /* keyHash= */ 0,
         /* origin= */ null,
         /* addressee= */ null);

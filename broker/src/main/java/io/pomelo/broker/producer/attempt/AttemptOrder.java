@@ -24,8 +24,14 @@ final class AttemptOrder {
    */
   private static final long CLIENT_RETENTION_MS = 120_000;
 
-  /** Concurrent calls of one key that overtake each other by less cause no refusals. */
+  /** Concurrent untracked calls of one key that overtake each other by less cause no refusals. */
   private static final int MIN_TIMEOUT_MS = 100;
+
+  /**
+   * A retry has only the rest of its call's timeout, and can fail in the millisecond of its start.
+   * The request ids then show the order.
+   */
+  private static final int NO_TIMEOUT_MS = -1;
 
   private record LatestAttempt(Timing timing, long bornAtMs, long storedAtMs) implements Encodable {
     static LatestAttempt decode(ByteBuf source) {
@@ -65,10 +71,11 @@ final class AttemptOrder {
         || attempt.tracking() == SendAttempt.Tracking.VERIFIED) {
       return false;
     }
-    return isOvertakenBy(current, attemptsByOrderScopeId.get(timing.orderScopeId()), MIN_TIMEOUT_MS)
-        || (attempt.isTracked()
-            && isOvertakenBy(
-                current, evictedScopesByClientId.get(timing.clientId()), MIN_TIMEOUT_MS));
+    LatestAttempt latest = attemptsByOrderScopeId.get(timing.orderScopeId());
+    return attempt.isTracked()
+        ? isOvertakenBy(current, latest, NO_TIMEOUT_MS)
+            || isOvertakenBy(current, evictedScopesByClientId.get(timing.clientId()), NO_TIMEOUT_MS)
+        : isOvertakenBy(current, latest, MIN_TIMEOUT_MS);
   }
 
   private static boolean isOvertakenBy(
