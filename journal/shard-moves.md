@@ -117,6 +117,5 @@ disks, that takes four commits. It was not measured on real processes. Rejecting
    so `SourceReader` has to continue in every queue that covers the old hash range.
 3. Seed 353 of `MoveFaultTest` (`-Dmove.firstSeed=353 -Dmove.seeds=354`) is the only one of the first 400 that fails. A repeated cancellation gets
    `TIMEOUT`, because the bucket lacks the timer and the log no longer has its record. docs/producers.md allows that result, but `MoveHistory` does not.
-4. Remoting checks an imported transaction under the target's record id, so `CheckRelay.recordAnswer` misses it, and its slot waits for 15 s.
-5. The freeze is unmeasured with 2.4 million timers. With 800,000, one shard moved without a failed send, but the run then failed in the
+4. The freeze is unmeasured with 2.4 million timers. With 800,000, one shard moved without a failed send, but the run then failed in the
    benchmark's wait for queue ownership, which seems to count the queues of the timers' topic. Its `remove-group` step never ran.

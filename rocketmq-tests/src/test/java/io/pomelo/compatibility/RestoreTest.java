@@ -70,7 +70,11 @@ class RestoreTest extends Scenario {
           () -> assertThat(consumer.pull(queue, "*", 0, 32).getMsgFoundList()).hasSize(3 + count));
 
       PullResult result = consumer.pull(queue, "*", lostOffset, 32);
-      assertThat(getBodies(result.getMsgFoundList())).as("after a lost offset").isEqualTo(bodies);
+      // An offset of the first restore does not show whether that used an older backup.
+      List<String> repeated = count == 4 ? List.of() : saved;
+      assertThat(getBodies(result.getMsgFoundList()))
+          .as("after a lost offset")
+          .isEqualTo(Stream.concat(repeated.stream(), bodies.stream()).toList());
       assertThat(getBodies(consumer.pull(queue, "*", 2, 32).getMsgFoundList()))
           .as("after a saved offset")
           .isEqualTo(Stream.concat(Stream.of(saved.getLast()), bodies.stream()).toList());

@@ -946,12 +946,13 @@ class OffsetSequenceTest extends Scenario {
               "maxMsgNums",
               32);
       assertSuccess(home.invokeRequest(RequestCode.QUERY_CONSUMER_OFFSET, pull, ""));
+      RemotingCommand response;
+      // A node that learns of the split during a pull makes the client repeat it.
+      do {
+        response = home.invokeRequest(RequestCode.PULL_MESSAGE, pull, "");
+      } while (response.getCode() == ResponseCode.PULL_NOT_FOUND);
       var delivered =
-          MessageDecoder.decodes(
-                  ByteBuffer.wrap(
-                      assertSuccess(home.invokeRequest(RequestCode.PULL_MESSAGE, pull, ""))
-                          .getBody()))
-              .getFirst();
+          MessageDecoder.decodes(ByteBuffer.wrap(assertSuccess(response).getBody())).getFirst();
       assertSuccess(
           home.invokeRequest(
               RequestCode.CONSUMER_SEND_MSG_BACK,
