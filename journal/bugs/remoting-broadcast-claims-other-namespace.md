@@ -12,4 +12,4 @@
 - **Cost:** One request for each connection and broadcast consumer with a namespace. A topic's first send waits for the controller, instead of its route query.
 - **Further case, fixed:** A pull consumer without registered topics claimed nothing, and got another namespace's messages until its node had learned of that one's claim.
   Its pull of an unowned topic now makes the claim, for the namespace in its report (`NamespaceTest#pullConsumerClaimsItsTopicBeforeAnotherNamespaceSends`, which failed before).
-  Like a heartbeat, it waits at most 0.5 s for the controller.
+  Like a heartbeat, it waits at most 0.5 s for the controller. A lite-pull consumer claims only after its first heartbeat, because a report changes a clustering one's offsets.

@@ -92,7 +92,8 @@ class RedeliveryTest extends Scenario {
 
     redeliver(letterId);
     List<ReceivedMessage> copies = new CopyOnWriteArrayList<>();
-    addResource(client.newConsumer(group).topics(topic).start(copies::add));
+    // The node releases the stopped consumer's locks after a delay.
+    awaitAssertion(() -> addResource(client.newConsumer(group).topics(topic).start(copies::add)));
 
     awaitAssertion(() -> assertThat(copies).anyMatch(copy -> copy.getOffset() == 2));
     awaitAssertion(() -> assertThat(originalIds).hasSize(1));

@@ -12,6 +12,7 @@ import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Broadcast consumers that restart with their offset file after the topic has gained queues. */
 @Isolated
@@ -56,6 +59,29 @@ class StoppedBroadcastTest extends Scenario {
     checkRestart(
         this::startLitePullConsumer,
         () -> client.newAdminClient().getGrowth().raiseQueueCount(topic, 4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void consumerGetsItsBacklogOnceAcrossTwoSplits(boolean isLitePull) throws Exception {
+    nameServer = TestCluster.getNameServers();
+    client = openNativeClient();
+    client.newAdminClient().createTopic(topic, 2, TopicSettings.NONE);
+    Starter starter = isLitePull ? this::startLitePullConsumer : this::startPushConsumer;
+    String instanceName = createName("instance");
+    Reader first = starter.startReader(instanceName);
+    awaitAllQueues(first, "before");
+    first.shutdown().run();
+    List<String> backlog = new ArrayList<>();
+    for (int queueCount : List.of(4, 8)) {
+      backlog.addAll(sendOldMessages("backlog" + queueCount));
+      client.newAdminClient().getGrowth().raiseQueueCount(topic, queueCount);
+    }
+
+    List<MessageExt> received = starter.startReader(instanceName).received();
+
+    awaitBodies(received, backlog);
+    assertThat(getBodies(received)).containsExactlyInAnyOrderElementsOf(backlog);
   }
 
   @Test

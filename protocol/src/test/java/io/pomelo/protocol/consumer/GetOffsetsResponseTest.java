@@ -46,6 +46,7 @@ class GetOffsetsResponseTest {
         new QueueProgress(0, List.of()),
         false,
         null,
-        QueueAncestry.NONE);
+        QueueAncestry.NONE,
+        0);
   }
 }

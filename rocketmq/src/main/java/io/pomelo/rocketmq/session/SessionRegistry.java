@@ -67,6 +67,8 @@ public final class SessionRegistry {
 
   private static final int MAX_GROUPS_PER_CONNECTION = 1024;
 
+  private static final int LITE_PULL_FLAG = 16;
+
   /** Exceeds the clients' default heartbeat interval, and bounds the effect of a slow clock. */
   private static final long MAX_FIRST_HEARTBEAT_DELAY_MS = 35_000;
 
@@ -393,15 +395,21 @@ public final class SessionRegistry {
         || !namespaces.isClaimable(pull.getPrincipal(), pull.getTopic())) {
       return null;
     }
-    // Only a consumer's report shows whose namespace a shared connection states.
+    ClientSession session = getSession(pull);
+    ConsumerData consumer = session.findConsumer(pull.getGroup());
+    // A report would make a clustering lite-pull consumer store and commit its group's offsets.
+    if (consumer == null && (pull.getInt("sysFlag", 0) & LITE_PULL_FLAG) != 0) {
+      return null;
+    }
+    // Only a report shows whose namespace the shared connection of broadcast consumers states.
+    CompletableFuture<String> namespace =
+        consumer != null && consumer.isClustering()
+            ? CompletableFuture.completedFuture(pull.getNamespace())
+            : session.requestReport(pull.getGroup()).thenApply(SessionRegistry::parseNamespace);
     CompletableFuture<Boolean> claim =
-        getSession(pull)
-            .requestReport(pull.getGroup())
-            .thenCompose(
-                report ->
-                    namespaces.claimTopic(
-                        pull.getPrincipal(), parseNamespace(report), pull.getTopic()))
-            .handle((_, _) -> true);
+        namespace
+            .thenCompose(name -> namespaces.claimTopic(pull.getPrincipal(), name, pull.getTopic()))
+            .thenApply(_ -> true);
     return RetryTopicWait.limitWait(gateway, claim, () -> true);
   }
 
