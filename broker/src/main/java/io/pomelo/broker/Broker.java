@@ -285,7 +285,9 @@ public final class Broker implements StateMachine, RequestHandler {
 
   /** Replicates an update from the controller, if this replica leads. */
   public void proposeMetadataUpdate(MetadataUpdate update) {
-    queues.proposeMetadataUpdate(update);
+    if (log.isLeader() && migration.admitUpdate(update)) {
+      queues.proposeMetadataUpdate(update);
+    }
   }
 
   /** Returns a reader of all live records, compacted or not. */

@@ -99,10 +99,12 @@ public final class CommandType {
   /** The body is a MergePage. */
   public static final int MERGE_PAGE = 192;
 
-  /** The body is the i64 position of the BEGIN_MERGE. */
+  /**
+   * The body is the i64 position of the BEGIN_MERGE, and a boolean: whether the merge is overdue.
+   */
   public static final int FINISH_MERGE = 193;
 
-  /** The body is that of FINISH_MERGE. */
+  /** The body is the i64 position of the BEGIN_MERGE. */
   public static final int CANCEL_MERGE = 194;
 
   /** The body is an OldMemberGuard.Completion. */

@@ -14,6 +14,7 @@ import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.SealedLayout;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.queue.EntryBatch;
 import java.util.ArrayDeque;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +57,7 @@ final class MergeDriver {
   private final GroupState state;
   private final PageReader history;
   private final ImportThrottle throttle;
+  private final IntPredicate isOverdue;
 
   private final Deque<Integer> unvisitedTopicIds = new ArrayDeque<>();
   private final Map<Integer, Overflow> overflowsByTopicId = new HashMap<>();
@@ -72,7 +75,9 @@ final class MergeDriver {
       FifoMerger fifos,
       GroupState state,
       PageReader history,
-      ImportThrottle throttle) {
+      ImportThrottle throttle,
+      IntPredicate isOverdue) {
+    this.isOverdue = isOverdue;
     this.context = context;
     this.merger = merger;
     this.fifos = fifos;
@@ -148,7 +153,7 @@ final class MergeDriver {
   private void visitTopic(int topicId) {
     MergePlan plan = merger.createPlan(topicId);
     waitsByTopicId.remove(topicId);
-    if (plan == null || !isGathered(plan)) {
+    if (plan == null || !(isOverdue(plan) || isGathered(plan)) || hasRemoteHistory(plan)) {
       return;
     }
     if (merger.isMerged(plan)) {
@@ -172,16 +177,24 @@ final class MergeDriver {
   private boolean isGathered(MergePlan plan) {
     int topicId = plan.getTopic().topicId();
     ClusterMetadata metadata = queues.getMetadata();
-    return metadata.getUnconfirmedSeal() == null
+    return metadata.getShards().isEnabled()
+        && SealedLayout.isGathered(plan.getTopic())
+        && metadata.getUnconfirmedSeal() == null
         && !queues.getSeals().isInheriting(topicId)
         && metadata.getShards().moves().stream()
             .filter(move -> move.targetGroupId() == context.groupId())
             .flatMap(move -> move.mappings().stream())
-            .noneMatch(mapping -> mapping.topicId() == topicId)
-        && plan.getQueues().stream()
-            .allMatch(
-                queue ->
-                    queues.getIndexStore().getLayout(queue.queueId()).findRemotePart() == null);
+            .noneMatch(mapping -> mapping.topicId() == topicId);
+  }
+
+  private boolean hasRemoteHistory(MergePlan plan) {
+    return plan.getQueues().stream()
+        .anyMatch(
+            queue -> queues.getIndexStore().getLayout(queue.queueId()).findRemotePart() != null);
+  }
+
+  private boolean isOverdue(MergePlan plan) {
+    return isOverdue.test(plan.getTopic().topicId());
   }
 
   /** A consumer of release 0.3 can end its lease only while the queue exists. */
@@ -202,6 +215,7 @@ final class MergeDriver {
   private @Nullable String findObstacle(MergePlan plan) {
     Overflow overflow = overflowsByTopicId.get(plan.getTopic().topicId());
     if (overflow != null
+        && !isOverdue(plan)
         && overflow.holdDigest() == merger.computeHoldDigest(plan)
         && fifos.getMaxDeferredCount() <= 2 * overflow.maxDeferredCount()) {
       return "over %d messages would wait for open transactions of sealed queues; see 'pomelo transaction list'"
@@ -213,7 +227,7 @@ final class MergeDriver {
       return "the merge needs %d MiB of disk space; raise disk-budget, or wait until the sealed queues' messages expire"
           .formatted(Math.ceilDiv(neededBytes, 1 << 20));
     }
-    return merger.findObstacle(plan, sources);
+    return merger.findObstacle(plan, sources, isOverdue(plan));
   }
 
   /** Each entry is stored in the log, and in the index of each of its queue's targets. */
@@ -235,14 +249,17 @@ final class MergeDriver {
       reader = new MergePageReader(context, queues, history, fifos, merge);
       lastProgressMs = readMonotonicMs();
     }
-    if (merge.deferred.size() > fifos.getMaxDeferredCount()) {
+    boolean isMergeOverdue = isOverdue(merge.plan);
+    if (!isMergeOverdue && merge.deferred.size() > fifos.getMaxDeferredCount()) {
       overflowsByTopicId.put(
           merge.getTopicId(), new Overflow(merge.holdDigest, fifos.getMaxDeferredCount()));
-      proposeEnd(CommandType.CANCEL_MERGE, merge);
+      proposeCancellation(merge);
     } else if (merge.isCopyComplete()) {
-      String obstacle = merger.findObstacle(merge.plan, merge.sources);
+      String obstacle = merger.findObstacle(merge.plan, merge.sources, isMergeOverdue);
       if (obstacle == null) {
-        proposeEnd(CommandType.FINISH_MERGE, merge);
+        proposeCommand(
+            CommandType.FINISH_MERGE,
+            body -> body.writeLong(merge.beginPosition).writeBoolean(isMergeOverdue));
       } else {
         retryStep(merge, obstacle);
       }
@@ -281,14 +298,14 @@ final class MergeDriver {
           "The merge of the sealed queues of topic '{}' starts again later: {}",
           merge.plan.getTopic().name(),
           obstacle);
-      proposeEnd(CommandType.CANCEL_MERGE, merge);
+      proposeCancellation(merge);
       // Expiry gets at least as much time as it has lost.
       nextStepMs = readMonotonicMs() + MAX_STALL_MS;
     }
   }
 
-  private void proposeEnd(int commandType, RunningMerge merge) {
-    proposeCommand(commandType, body -> body.writeLong(merge.beginPosition));
+  private void proposeCancellation(RunningMerge merge) {
+    proposeCommand(CommandType.CANCEL_MERGE, body -> body.writeLong(merge.beginPosition));
   }
 
   private void proposeCommand(int commandType, Encodable body) {

@@ -87,7 +87,7 @@ final class MergePageReader {
     private final int rank = merge.getRank();
     private final long cursorOffset = merge.getCursorOffset();
     private final RunningMerge.Source source = merge.sources.get(rank);
-    private final int targetCount = merge.plan.listTargets(merge.plan.getQueues().get(rank)).size();
+    private final int ownerCount = merge.plan.listOwners(merge.plan.getQueues().get(rank)).size();
     private final IndexEntries stored = new IndexEntries(computeMaxCount());
 
     /** Of the page's messages in {@code stored}. */
@@ -108,7 +108,7 @@ final class MergePageReader {
     private int computeMaxCount() {
       long maxCount =
           Math.min(
-              MAX_STAGED_ENTRIES / targetCount,
+              MAX_STAGED_ENTRIES / ownerCount,
               context.options().getMaxUnappliedBytes() / PAGE_DIVISOR / EntryBatch.ENTRY_BYTES);
       return (int)
           Math.min(Math.clamp(maxCount, 1, MAX_PAGE_ENTRIES), source.endOffset - cursorOffset);
@@ -156,7 +156,7 @@ final class MergePageReader {
           endOffset = stored.getFirstOffset() + index;
         } else if (stored.isPresent(index)) {
           indexes.add(index);
-          if ((targetCount > 1 && !stored.hasRoutingHash(index))
+          if ((ownerCount > 1 && !stored.hasRoutingHash(index))
               || heldLowKeyHashes.contains(stored.getLowKeyHash(index))) {
             candidateIndexes.add(index);
             recordBytes += stored.getSize(index);

@@ -2,7 +2,6 @@ package io.pomelo.broker.migration;
 
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
-import io.pomelo.protocol.metadata.SealedLayout;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.Comparator;
 import java.util.List;
@@ -34,9 +33,9 @@ final class MergePlan {
     queues.forEach(queue -> ranksByQueueId.put(queue.queueId(), ranksByQueueId.size()));
   }
 
-  /** Returns null unless the topic's sealed queues are gathered, and the group has some. */
+  /** Returns null unless the group has a sealed queue and one of its successors. */
   static @Nullable MergePlan create(@Nullable TopicMetadata topic, int groupId) {
-    if (topic == null || !SealedLayout.isGathered(topic)) {
+    if (topic == null) {
       return null;
     }
     List<QueueMetadata> sealedQueues =
@@ -44,6 +43,10 @@ final class MergePlan {
             .filter(range -> range.groupId() == groupId)
             .sorted(Comparator.comparingLong(QueueRange::sealedVersion))
             .flatMap(range -> range.listQueues().stream())
+            .filter(
+                queue ->
+                    topic.listOpenQueues(queue.hashRange()).stream()
+                        .anyMatch(owner -> owner.groupId() == groupId))
             .toList();
     return sealedQueues.isEmpty() ? null : new MergePlan(topic, sealedQueues);
   }
@@ -78,9 +81,34 @@ final class MergePlan {
 
   /** Returns the open queues that get the messages of {@code queue}, in hash order. */
   List<QueueMetadata> listTargets(QueueMetadata queue) {
+    return listOwners(queue).stream().filter(owner -> owner.groupId() == queue.groupId()).toList();
+  }
+
+  /** Like {@link #listTargets}, with the queues of other groups that an overdue merge can have. */
+  List<QueueMetadata> listOwners(QueueMetadata queue) {
     return topic.listOpenQueues(queue.hashRange()).stream()
         .sorted(Comparator.comparingLong(target -> target.hashRange().start()))
         .toList();
+  }
+
+  /**
+   * Returns whether {@code next}, a later version of the topic, lacks a sealed queue's share of a
+   * target.
+   */
+  boolean losesSealedPartIn(TopicMetadata next) {
+    for (QueueMetadata queue : sealedQueues) {
+      for (QueueMetadata target : listTargets(queue)) {
+        long hash = Math.max(queue.hashRange().start(), target.hashRange().start());
+        if (next.sealedRanges().stream()
+            .noneMatch(
+                range ->
+                    range.openedVersion() == queue.openedVersion()
+                        && range.hashRange().contains(hash))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   static List<Integer> listIds(List<QueueMetadata> queues) {

@@ -23,6 +23,7 @@ import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.List;
@@ -87,6 +88,11 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
             history,
             throttle);
     state.setMigration(this);
+  }
+
+  /** Returns, on the leader, false if {@code update} must wait for a merge. */
+  public boolean admitUpdate(MetadataUpdate update) {
+    return merges.admitUpdate(update);
   }
 
   /** Sends the requests to other groups that are due. */

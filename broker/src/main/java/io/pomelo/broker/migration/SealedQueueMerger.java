@@ -68,8 +68,9 @@ final class SealedQueueMerger {
     registerCommand(CommandType.REDIRECT_QUEUES, body -> redirectQueues(body.readInt()));
     registerCommand(CommandType.BEGIN_MERGE, body -> beginMerge(body.readInt()));
     registerCommand(CommandType.MERGE_PAGE, body -> applyPage(MergePage.decode(body)));
-    registerCommand(CommandType.FINISH_MERGE, body -> endMerge(body.readLong(), true));
-    registerCommand(CommandType.CANCEL_MERGE, body -> endMerge(body.readLong(), false));
+    registerCommand(
+        CommandType.FINISH_MERGE, body -> finishMerge(body.readLong(), body.readBoolean()));
+    registerCommand(CommandType.CANCEL_MERGE, body -> cancelMerge(body.readLong()));
     queues.addUpdateListener(this::cancelOutdatedMerge);
   }
 
@@ -95,7 +96,7 @@ final class SealedQueueMerger {
   }
 
   /** Returns whether a decision has changed what the copy must contain. */
-  boolean isOutdated(RunningMerge merge) {
+  private boolean isOutdated(RunningMerge merge) {
     return merge.holdDigest != computeHoldDigest(merge.plan)
         || merge.sources.stream()
             .anyMatch(
@@ -126,10 +127,16 @@ final class SealedQueueMerger {
         .toList();
   }
 
-  /** Returns why a merge of {@code sources} cannot finish now, or null. Apply depends on it. */
-  @Nullable String findObstacle(MergePlan plan, List<Source> sources) {
+  /**
+   * Returns why a merge of {@code sources} cannot finish now, or null. Apply depends on it. An
+   * overdue merge waits for no consumer, since the group serves none until it has finished.
+   */
+  @Nullable String findObstacle(MergePlan plan, List<Source> sources, boolean isOverdue) {
     if (fifos.isReleasing()) {
       return "messages behind a decided transaction are being released";
+    }
+    if (isOverdue) {
+      return null;
     }
     if (oldMembers.hasExcludedOwner(plan.getTopic().topicId())) {
       return "a consumer of release 0.3 has yet to release a successor";
@@ -187,7 +194,7 @@ final class SealedQueueMerger {
                   .filter(sealedQueue -> !merges.isRedirected(sealedQueue.queueId()))
                   .forEach(
                       sealedQueue ->
-                          merges.redirectQueue(sealedQueue, plan.listTargets(sealedQueue))));
+                          merges.redirectQueue(sealedQueue, plan.listOwners(sealedQueue))));
     }
   }
 
@@ -224,13 +231,20 @@ final class SealedQueueMerger {
     running.addPage(page);
   }
 
-  private void endMerge(long mergeId, boolean isFinish) {
+  private void cancelMerge(long mergeId) {
+    if (running != null && running.beginPosition == mergeId) {
+      endCopy(running);
+    }
+  }
+
+  private void finishMerge(long mergeId, boolean isOverdue) {
     if (running == null || running.beginPosition != mergeId) {
       return;
     }
-    if (!isFinish || isOutdated(running)) {
+    if (isOutdated(running)) {
       endCopy(running);
-    } else if (running.isCopyComplete() && findObstacle(running.plan, running.sources) == null) {
+    } else if (running.isCopyComplete()
+        && findObstacle(running.plan, running.sources, isOverdue) == null) {
       switchQueues(running);
       endCopy(running);
     }

@@ -207,10 +207,11 @@ final class QueueLineages {
     Member parent = getOrAddMember(split.parent(), parentOpenedPosition, position);
     Lineage lineage = parent.lineage;
     parent.range = split.keptRange();
-    split
-        .children()
-        .forEach(
-            child -> addMember(new Member(lineage, child.queueId(), child.hashRange(), position)));
+    for (QueueMetadata child : split.children()) {
+      Member member = new Member(lineage, child.queueId(), child.hashRange(), position);
+      member.redirection = parent.redirection;
+      addMember(member);
+    }
     lineage.sortOpenMembers();
   }
 

@@ -47,17 +47,24 @@ public final class QueueMerges {
   }
 
   /**
-   * Makes the timers of an existing queue fire into {@code targets}, which are in hash order, and
-   * gives its held messages their order keys.
+   * Makes the timers of an existing queue fire into the {@code owners} of its hashes, which are in
+   * hash order, and gives its held messages their order keys. The keys of an owner in another group
+   * have no queue.
    */
-  public void redirectQueue(QueueMetadata source, List<QueueMetadata> targets) {
+  public void redirectQueue(QueueMetadata source, List<QueueMetadata> owners) {
     putRedirection(
         source,
         new Redirection(
             dispatcher.getCommandPosition(),
             source.hashRange(),
-            targets.stream()
-                .map(target -> new Redirection.Target(target.queueId(), target.hashRange().start()))
+            owners.stream()
+                .map(
+                    owner ->
+                        new Redirection.Target(
+                            owner.groupId() == source.groupId()
+                                ? owner.queueId()
+                                : QueueTable.NO_QUEUE,
+                            owner.hashRange().start()))
                 .toList(),
             /* isComplete= */ false));
   }
@@ -144,6 +151,14 @@ public final class QueueMerges {
 
   boolean isCopying(int topicId) {
     return topicId == copyingTopicId;
+  }
+
+  /** Returns whether all keys of an existing queue are redirected to queues of this group. */
+  boolean keepsAllKeys(int queueId) {
+    Redirection redirection = findRedirection(queueId);
+    return redirection != null
+        && redirection.targets().stream()
+            .allMatch(target -> target.queueId() != QueueTable.NO_QUEUE);
   }
 
   boolean hasRedirections() {

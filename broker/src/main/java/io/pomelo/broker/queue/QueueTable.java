@@ -946,7 +946,12 @@ public final class QueueTable implements BrokerComponent {
       if (context.log().getFormatVersion() >= FormatVersion.V3) {
         seals.sealRow(queue.queueId());
       }
+      // It may also skip a gather, which has taken the queue's timers and transactions.
+      boolean hasLeft = metadata.getShards().isEnabled() && !merges.keepsAllKeys(queue.queueId());
       deleteQueue(queue.queueId());
+      if (hasLeft) {
+        narrowingListeners.forEach(listener -> listener.accept(queue.queueId()));
+      }
     }
   }
 

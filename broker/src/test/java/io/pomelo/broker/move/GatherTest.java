@@ -140,6 +140,40 @@ class GatherTest {
   }
 
   @Test
+  void groupThatIsRestoredToBeforeTheConversionMergesItsOwnKeys() {
+    long dueMs = cluster.getWallTimeMs() + YEAR_MS;
+    sendToBothHalves("1");
+    client.sendTimer(LOWER_KEY, "timer", dueMs);
+    client.sendTimer(UPPER_KEY, "timer", dueMs);
+    GlobalRecordId cancelled = client.sendTimer(UPPER_KEY, "cancelled", dueMs);
+    List<GlobalRecordId> transactions =
+        List.of(
+            client.prepareTransaction(LOWER_KEY, "half", MessageRecord.NOT_DELAYED),
+            client.prepareTransaction(UPPER_KEY, "half", MessageRecord.NOT_DELAYED));
+    cluster.sealQueues(2, 0, 1);
+    sendToBothHalves("2");
+    long backupPosition = cluster.groups.getFirst().log.getAppliedPosition();
+    beginConversion();
+    cluster.convertQueues();
+
+    cluster.restoreGroup(0, backupPosition);
+    cluster.awaitConfirmations();
+    sendToBothHalves("3");
+    transactions.forEach(
+        id -> assertThat(client.decideTransaction(id, true)).isEqualTo(ErrorCode.NONE));
+    assertThat(client.cancelTimer(cancelled, dueMs)).isEqualTo(ErrorCode.NONE);
+    cluster.advanceClocksMs(YEAR_MS);
+    cluster.runUntil(
+        "the timers have fired",
+        () ->
+            cluster.groups.stream()
+                .allMatch(group -> group.getBroker().getTimers().getPendingCount() == 0));
+
+    assertThat(cluster.readBodies())
+        .containsExactly("1", "half", "2", "3", "timer", "1", "half", "2", "3", "timer");
+  }
+
+  @Test
   void bothPartsOfASplitQueueKeepProgressAndHistory() {
     List.of("1", "2", "3").forEach(body -> sendToBothHalves(body));
     TestMember member = joinGroup(0);

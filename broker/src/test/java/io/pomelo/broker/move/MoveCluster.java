@@ -521,8 +521,11 @@ final class MoveCluster implements AutoCloseable {
     for (int groupId = 0; groupId < GROUP_COUNT && stepCount % 10 == 1; groupId++) {
       long version = getBroker(groupId).getMetadata().getVersion();
       if (version < published.getVersion() && version >= proposedVersions[groupId]) {
-        proposedVersions[groupId] = published.getVersion();
+        long endPosition = groups.get(groupId).log.getEndPosition();
         getBroker(groupId).proposeMetadataUpdate(published.getUpdateSince(version));
+        if (groups.get(groupId).log.getEndPosition() > endPosition) {
+          proposedVersions[groupId] = published.getVersion();
+        }
       }
     }
   }
