@@ -4,8 +4,9 @@
 - **Symptom:** The consumer is behind at a split. It commits in the parent, and restarts before it has committed in the child. The child then starts at that later offset.
 - **Cause:** The parent continued once the child's first pull was served. A push consumer stores its start from an empty response, but a lite-pull consumer stores only offsets that it has polled.
 - **Fix:** The parent also waits until the client's report (request 307) has an offset in each child, or the child's pulls have reached the split without a message.
-  After 2 minutes a buffered message suffices: `DefaultLitePullConsumerImpl` polls all queues' responses in one order, and `commitAll` then includes it.
+  After 2 minutes, or at once for a 4.9.8 client, whose report has no offsets, a buffered message suffices: `DefaultLitePullConsumerImpl` polls all queues' responses in one order, and `commitAll` then includes it.
 - **Elsewhere:** The parent of any broadcast consumer gave up after 2 minutes if a child was paused or missing from the route, which also skipped. It now waits, unless the client has sent no heartbeat. That case has no test.
 - **Tests:** `OffsetSequenceTest#broadcastLitePullThatRestartsBeforeItPollsAChildSkipsNothing`, which failed without the fix, and `#broadcastLitePullNeedsNoCommitInAChildWithoutInheritedMessages`.
+  `StoppedBroadcastTest#consumerGetsItsBacklogOnceAcrossTwoSplits` runs both stock versions, and found that a first attempt stalled 4.9.8 for the 2 minutes.
 - **Cost:** The backlog from before a split waits for one commit, by default up to 5 s.
-- **Limit:** An application that commits single queues, and leaves a polled message of the child uncommitted for 2 minutes, can still skip it at a restart.
+- **Limit:** An application that commits single queues, and leaves a polled message of the child uncommitted for 2 minutes or uses 4.x, can still skip it at a restart.

@@ -147,7 +147,8 @@ final class BroadcastSplits {
 
   /**
    * Returns whether a restart of the lite-pull consumer would skip nothing in the children of the
-   * pull's queue, and otherwise asks it for its offsets.
+   * pull's queue, and otherwise asks it for its offsets. A 4.x client reports none, and counts as
+   * overdue.
    *
    * @param isOverdue whether a buffered message suffices, for an application that commits rarely.
    *     It polls that before any later response, and a commit of all queues then includes it
@@ -171,7 +172,10 @@ final class BroadcastSplits {
                   offsets ->
                       children.forEach(
                           (name, visit) ->
-                              visit.survivesRestart |= offsets.getOrDefault(name, 0L) > 0))
+                              visit.survivesRestart |=
+                                  offsets.containsKey(name)
+                                      ? offsets.get(name) > 0
+                                      : visit.hasBufferedMessage))
               .whenComplete((_, _) -> isAwaitingReport = false);
     }
     return children.isEmpty();
