@@ -11,10 +11,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /**
@@ -27,11 +29,21 @@ final class GroupPartitionProxy implements AutoCloseable {
   private final LocalCluster cluster;
   private final List<ServerSocket> listeners = new ArrayList<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  /**
+   * Finds each source when it connects: at a partition's start, the scans would stall all links.
+   */
+  private final ExecutorService sourceFinder = Executors.newSingleThreadExecutor();
+
   private volatile CountDownLatch partition = new CountDownLatch(0);
 
   GroupPartitionProxy(LocalCluster cluster) throws IOException {
     this.cluster = cluster;
-    for (int nodeId : cluster.listNodeIds()) {
+    addNodes(cluster.listNodeIds());
+  }
+
+  void addNodes(List<Integer> nodeIds) throws IOException {
+    for (int nodeId : nodeIds) {
       NodeConfig config = cluster.getConfigs().get(nodeId);
       for (HostPort address :
           List.of(config.clientAddress(), config.peerAddress(), config.rocketMqAddress())) {
@@ -54,6 +66,7 @@ final class GroupPartitionProxy implements AutoCloseable {
   @Override
   public void close() throws IOException {
     threads.shutdownNow();
+    sourceFinder.shutdownNow();
     for (ServerSocket listener : listeners) {
       listener.close();
     }
@@ -69,12 +82,13 @@ final class GroupPartitionProxy implements AutoCloseable {
   private Void forwardConnection(Socket client, int groupId) throws Exception {
     try (client;
         Socket node = new Socket(LISTEN_HOST, client.getLocalPort())) {
-      var _ = threads.submit(() -> copyBytes(node, client, client, groupId));
-      return copyBytes(client, node, client, groupId);
+      Future<Boolean> crossesGroups = sourceFinder.submit(() -> isFromOtherGroup(client, groupId));
+      var _ = threads.submit(() -> copyBytes(node, client, crossesGroups));
+      return copyBytes(client, node, crossesGroups);
     }
   }
 
-  private Void copyBytes(Socket source, Socket target, Socket client, int groupId)
+  private Void copyBytes(Socket source, Socket target, Future<Boolean> crossesGroups)
       throws Exception {
     try (target) {
       target.setTcpNoDelay(true);
@@ -84,7 +98,7 @@ final class GroupPartitionProxy implements AutoCloseable {
         int byteCount = source.getInputStream().read(buffer);
         if (!partition.equals(checkedPartition)) {
           checkedPartition = partition;
-          if (checkedPartition.getCount() > 0 && isFromOtherGroup(client, groupId)) {
+          if (checkedPartition.getCount() > 0 && crossesGroups.get()) {
             checkedPartition.await();
           }
         }
@@ -99,9 +113,10 @@ final class GroupPartitionProxy implements AutoCloseable {
   private boolean isFromOtherGroup(Socket client, int groupId) throws IOException {
     Set<String> socketNames = findSourceSocketNames(client);
     for (int nodeId : cluster.listNodeIds()) {
-      if (getGroupId(nodeId) != groupId) {
-        try (Stream<Path> descriptors =
-            Files.list(Path.of("/proc/" + cluster.findPid(nodeId).orElseThrow() + "/fd"))) {
+      Optional<Long> pid =
+          getGroupId(nodeId) == groupId ? Optional.empty() : cluster.findPid(nodeId);
+      if (pid.isPresent()) {
+        try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + pid.get() + "/fd"))) {
           if (descriptors.map(GroupPartitionProxy::readTarget).anyMatch(socketNames::contains)) {
             return true;
           }
