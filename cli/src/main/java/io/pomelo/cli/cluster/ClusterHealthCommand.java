@@ -56,10 +56,10 @@ final class ClusterHealthCommand implements Callable<Integer> {
       boolean isLastAttempt =
           Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) >= 0;
       try {
-        ClusterHealth health =
-            ClusterHealth.evaluateView(ClusterView.fetchView(connector, servers));
+        ClusterView view = ClusterView.fetchView(connector, servers);
+        ClusterHealth health = ClusterHealth.evaluateView(view);
         if (health.healthy() || isLastAttempt) {
-          return health;
+          return health.addControllerWarnings(view);
         }
       } catch (IOException e) {
         if (isLastAttempt) {

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterHealth(
     boolean healthy, int nodeCount, int groupCount, List<Cause> causes, List<Warning> warnings) {
-  /** An unsafe configuration. Waiting does not end it, so it leaves the cluster healthy. */
+  /** An unsafe configuration or an unfinished upgrade, which leaves the cluster healthy. */
   public record Warning(String warning, List<Integer> nodeIds, String message) {}
 
   /**
@@ -86,6 +87,16 @@ public record ClusterHealth(
 
   private static boolean hasTerm(@Nullable ReplicaSummary replica) {
     return replica != null && replica.term() > 0;
+  }
+
+  /** Returns the health with the warnings that need a request to the controller of {@code view}. */
+  public ClusterHealth addControllerWarnings(ClusterView view) {
+    return new ClusterHealth(
+        healthy,
+        nodeCount,
+        groupCount,
+        causes,
+        Stream.concat(warnings.stream(), ConversionWarnings.fetchWarnings(view).stream()).toList());
   }
 
   /** With fewer than three zones, one of them has a majority in every placement. */

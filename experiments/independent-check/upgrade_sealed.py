@@ -1,0 +1,139 @@
+#!/usr/bin/env python3
+"""Lets release 0.3.0 seal three generations of queues in two groups, and upgrades its nodes in turn. Leaders are killed
+during the conversion, and a split and a move follow. Clients of 0.3.0 run throughout. Exits with 1 on a violation."""
+import argparse
+import json
+import signal
+import sys
+import time
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+import checker
+import recorder
+from recorder import PROJECT_DIRECTORY, RECOVERY_TIMEOUT_S, run_cli
+from upgrade import Upgrade
+
+TOPICS = ("orders", "payments", "timers", "invoices")
+
+
+class SealedUpgrade(Upgrade):
+    def read_progress(self):
+        return json.loads(run_cli("cluster", "progress", "--server", self.servers, "--output", "json").stdout)
+
+    def seal_queues(self, *arguments):
+        start_us = time.time_ns() // 1000
+        self.run_old_cli(*arguments)
+        self.record_event("growth", arguments[1], start_us)
+
+    def seal_generations(self):
+        for queue_count in (10, None, 14):
+            time.sleep(3)
+            if queue_count:
+                for topic in TOPICS:
+                    self.seal_queues("topic", "alter", topic, "--queues", queue_count, "--server", self.servers)
+            else:
+                self.seal_queues("cluster", "add-group", "--directory", self.directory / "cluster")
+                self.options.groups = 2
+        self.report_step(f"sealed {self.read_progress()['sealed_queue_count']} queues")
+
+    def wait_for_log_line(self, text):
+        deadline = time.monotonic() + 4 * RECOVERY_TIMEOUT_S
+        while not any(text in path.read_text() for path in self.directory.glob("cluster/node-*/node.log")):
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"no node has logged '{text}': {self.read_progress()}")
+            time.sleep(0.02)
+
+    def kill_leader_at(self, text, group):
+        self.wait_for_log_line(text)
+        leader = next(node for node, state in self.status.items() if node // 3 == group and state["role"] == "leader")
+        self.replace_node(leader, is_old=False)
+        self.report_step(f"killed the leader of group {group} at {text}")
+
+    def convert_queues(self):
+        for node in (0, 3, 1, 4, 2):
+            self.replace_node(node, is_old=False)
+            self.report_step(f"upgraded node {node}")
+        # Its backlog is in the oldest generation when the conversion begins.
+        self.start_consumer("batched")
+        self.replace_node(5, is_old=False)
+        self.report_step("upgraded node 5")
+        if self.options.kills:
+            self.kill_leader_at("BEGIN_GATHER", self.seed % 2)
+            self.kill_leader_at("Merging", 1 - self.seed % 2)
+        deadline = time.monotonic() + 4 * RECOVERY_TIMEOUT_S
+        while (progress := self.read_progress())["sealed_queue_count"]:
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"the conversion has not ended: {progress}")
+            time.sleep(0.5)
+        self.report_step("converted")
+
+    def start_new_member(self, group):
+        old_jars, recorder.NATIVE_JARS = recorder.NATIVE_JARS, PROJECT_DIRECTORY / "target/pomelo/lib/*"
+        self.start_consumer(group)
+        recorder.NATIVE_JARS = old_jars
+
+    def record_history(self):
+        self.run_old_cli("cluster", "start", "--directory", self.directory / "cluster", "--base-port", self.options.base_port,
+                         "--disk-budget", "384MiB", "--memory-budget", "384MiB", "--thread-count", 1)
+        self.wait_until_healthy()
+        self.start_old_workload()
+        self.seal_generations()
+        if self.options.new_member:
+            self.start_new_member("ordered")
+        self.convert_queues()
+        for topic in TOPICS:
+            run_cli("topic", "alter", topic, "--queues", 20, "--server", self.servers)
+        self.report_step("split")
+        self.run_cluster_command("remove-group", 1, "--force", "--await-retention", "--wait-timeout", "3m")
+        self.options.groups = 1
+        self.report_step("removed group 1")
+        if self.clients["producer"].poll() is not None:
+            raise RuntimeError(f"the load ended before the move; raise the duration of {self.options.duration} s")
+        self.clients["producer"].wait(self.options.duration + RECOVERY_TIMEOUT_S)
+        self.finish_workload()
+        self.report_step("drained")
+        self.verify_storage(range(3))
+
+
+class MergedHistory(checker.History):
+    """The conversion renumbers a message, so each message id keeps the queue and offset of its first delivery."""
+
+    def __init__(self, directory):
+        super().__init__(directory)
+        locations = {}
+        for deliveries in self.deliveries.values():
+            for index, delivery in enumerate(deliveries):
+                queue, offset = locations.setdefault((delivery.topic, delivery.message_id), (delivery.queue, delivery.offset))
+                deliveries[index] = delivery._replace(queue=queue, offset=offset)
+
+
+def check_history(history_directory):
+    for group in checker.SUBSCRIPTIONS:
+        if group.startswith(("rocketmq", "grpc")):
+            checker.SUBSCRIPTIONS[group] = lambda send: False
+    checker.History = MergedHistory
+    sys.argv[1:] = [history_directory]
+    checker.main()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("old_project", type=Path, help="a built checkout of release 0.3.0")
+    parser.add_argument("seed", type=int)
+    parser.add_argument("duration", type=int, help="seconds of load")
+    parser.add_argument("base_port", type=int)
+    parser.add_argument("directory", type=Path, help="output directory, which must not exist")
+    parser.add_argument("--no-kills", dest="kills", action="store_false", help="kill no leader during the conversion")
+    parser.add_argument("--new-member", action="store_true", help="add a consumer of this release to one consumer group")
+    parser.set_defaults(groups=1)
+    experiment = SealedUpgrade(parser.parse_args())
+    try:
+        experiment.record_history()
+    finally:
+        experiment.stop_processes()
+    check_history(experiment.history_directory)
+
+
+if __name__ == "__main__":
+    main()
