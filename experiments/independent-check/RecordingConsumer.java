@@ -16,7 +16,7 @@ final class RecordingConsumer {
     ConsumerBuilder builder =
         client.newConsumer(group).retryBackoff(Duration.ofMillis(20), Duration.ofMillis(500));
     switch (group) {
-      case "ordered", "batched" -> builder.topics("orders", "payments", "timers", "invoices").ordered();
+      case "ordered", "batched", "replay" -> builder.topics("orders", "payments", "timers", "invoices").ordered();
       case "filtered" -> builder.topic("orders", "red").orderedByQueue();
       case "unordered" -> builder.topics("orders", "payments").unordered().deadLetterAfter(4);
       case "timing" -> builder.topics("timers").orderedByQueue();

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Lets release 0.3.0 seal three generations of queues in two groups, and upgrades its nodes in turn. Leaders are killed
+"""Lets release 0.3.0 seal three generations of queues in two groups, and upgrades its nodes in turn. Groups are killed
 during the conversion, and a split and a move follow. Clients of 0.3.0 run throughout. Exits with 1 on a violation."""
 import argparse
 import json
@@ -44,11 +44,13 @@ class SealedUpgrade(Upgrade):
                 raise RuntimeError(f"no node has logged '{text}': {self.read_progress()}")
             time.sleep(0.02)
 
-    def kill_leader_at(self, text, group):
+    def kill_group_at(self, text, group):
         self.wait_for_log_line(text)
-        leader = next(node for node, state in self.status.items() if node // 3 == group and state["role"] == "leader")
-        self.replace_node(leader, is_old=False)
-        self.report_step(f"killed the leader of group {group} at {text}")
+        # A query of the status would take longer than the step.
+        nodes = list(range(3 * group, 3 * group + 3))
+        for node in nodes:
+            self.status[node]["pid"] = int((self.directory / f"cluster/node-{node}/node.pid").read_text())
+        self.interrupt_nodes(nodes, signal.SIGKILL)
 
     def convert_queues(self):
         for node in (0, 3, 1, 4, 2):
@@ -57,10 +59,9 @@ class SealedUpgrade(Upgrade):
         # Its backlog is in the oldest generation when the conversion begins.
         self.start_consumer("batched")
         self.replace_node(5, is_old=False)
-        self.report_step("upgraded node 5")
         if self.options.kills:
-            self.kill_leader_at("BEGIN_GATHER", self.seed % 2)
-            self.kill_leader_at("Merging", 1 - self.seed % 2)
+            self.kill_group_at("BEGIN_GATHER", self.seed % 2)
+            self.kill_group_at("Merging", 1 - self.seed % 2)
         deadline = time.monotonic() + 4 * RECOVERY_TIMEOUT_S
         while (progress := self.read_progress())["sealed_queue_count"]:
             if time.monotonic() > deadline:
@@ -91,27 +92,32 @@ class SealedUpgrade(Upgrade):
         if self.clients["producer"].poll() is not None:
             raise RuntimeError(f"the load ended before the move; raise the duration of {self.options.duration} s")
         self.clients["producer"].wait(self.options.duration + RECOVERY_TIMEOUT_S)
+        self.start_new_member("replay")
         self.finish_workload()
         self.report_step("drained")
         self.verify_storage(range(3))
 
 
 class MergedHistory(checker.History):
-    """The conversion renumbers a message, so each message id keeps the queue and offset of its first delivery."""
+    """The conversion renumbers a message, and a client of 0.3.0 sees a new id after a move. The consumer group "replay"
+    reads the final queues with this release, so it shows each stored copy, and the others take its ids and offsets."""
 
     def __init__(self, directory):
         super().__init__(directory)
-        locations = {}
-        for deliveries in self.deliveries.values():
-            for index, delivery in enumerate(deliveries):
-                queue, offset = locations.setdefault((delivery.topic, delivery.message_id), (delivery.queue, delivery.offset))
-                deliveries[index] = delivery._replace(queue=queue, offset=offset)
+        stored = {delivery.number: delivery for delivery in self.deliveries["replay"]}
+        for group in self.deliveries.keys() - {"replay", "dead"}:
+            for index, delivery in enumerate(self.deliveries[group]):
+                final = stored.get(delivery.number, delivery)
+                self.deliveries[group][index] = delivery._replace(
+                    message_id=final.message_id, queue=final.queue, offset=final.offset)
 
 
 def check_history(history_directory):
     for group in checker.SUBSCRIPTIONS:
         if group.startswith(("rocketmq", "grpc")):
             checker.SUBSCRIPTIONS[group] = lambda send: False
+    checker.SUBSCRIPTIONS["replay"] = lambda send: True
+    checker.ORDERED_GROUPS += ("replay",)
     checker.History = MergedHistory
     sys.argv[1:] = [history_directory]
     checker.main()
@@ -124,7 +130,7 @@ def main():
     parser.add_argument("duration", type=int, help="seconds of load")
     parser.add_argument("base_port", type=int)
     parser.add_argument("directory", type=Path, help="output directory, which must not exist")
-    parser.add_argument("--no-kills", dest="kills", action="store_false", help="kill no leader during the conversion")
+    parser.add_argument("--no-kills", dest="kills", action="store_false", help="kill no group during the conversion")
     parser.add_argument("--new-member", action="store_true", help="add a consumer of this release to one consumer group")
     parser.set_defaults(groups=1)
     experiment = SealedUpgrade(parser.parse_args())
