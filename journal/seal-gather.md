@@ -43,7 +43,7 @@ moved or was merged, and after a split it would wait for the first child only. T
 | A group that 0.3.0 was draining | It is removed once its history is copied, and the handles of its timers still work | Both `SealConversionTest`s |
 | A lost target | The new owner of its hashes gathers | `SealConversionTest` of the controller |
 | A start at the latest | Its alignment delays the freeze, and begins again after a change of the sealed ranges | None |
-| A reset | Refused, by the client or by `DESCRIBE_HANDOVER` | None |
+| A reset | This release refuses it. One of 0.3.0 delays the freeze, and is refused after a split or gather that its layout lacks | `GatherTest` |
 | A full disk or memory limit | As in a move | None of its own |
 | A consumer of 0.3.0 | See above | `GatherTest`, `upgrade_sealed.py` |
 

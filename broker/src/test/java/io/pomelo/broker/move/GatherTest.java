@@ -16,6 +16,8 @@ import io.pomelo.protocol.growth.DescribeHandoverRequest;
 import io.pomelo.protocol.growth.DescribeHandoverResponse;
 import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.growth.HandoverState;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueRange;
@@ -268,6 +270,28 @@ class GatherTest {
     cluster.gatherQueues();
     assertThat(describeQueue(childId, cluster.getTopic().layoutVersion()).errorCode())
         .isEqualTo(ErrorCode.METADATA_STALE);
+  }
+
+  @Test
+  void resetThatDoesNotKnowTheChildOfASealedQueueIsRefused() {
+    sendToBothHalves("1");
+    cluster.sealQueues(1, 0, 1);
+    ChangeProgressRequest reset =
+        new ChangeProgressRequest(
+                new SubscriptionId(GROUP, cluster.getTopic().topicId()),
+                false,
+                ChangeProgressRequest.Action.RESET,
+                List.of(new ChangeProgressRequest.QueueOffset(0, 0)))
+            .withLayoutVersion(cluster.getTopic().layoutVersion());
+
+    beginConversion();
+
+    assertThat(
+            cluster
+                .getEndpoint(0)
+                .executeRequest(new RecordingConnection(), FrameType.CHANGE_PROGRESS, reset)
+                .errorCode())
+        .isEqualTo(ErrorCode.QUEUE_SEALED);
   }
 
   @Test

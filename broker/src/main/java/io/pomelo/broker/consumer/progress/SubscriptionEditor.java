@@ -300,7 +300,8 @@ public final class SubscriptionEditor {
   /** A sender that does not know a queue would leave that queue's keys unchanged. */
   public void checkLayout(SubscriptionId id, long layoutVersion) {
     TopicMetadata topic = state.getQueueTable().findTopicById(id.topicId());
-    if (topic != null && topic.hasQueueOpenedAfter(layoutVersion)) {
+    if (topic != null
+        && TopicLookup.hasNewQueuesAfter(state.getQueueTable(), topic, layoutVersion)) {
       throw new PomeloException(
           ErrorCode.QUEUE_SEALED,
           "topic '%s' was split or moved after layout version %d"

@@ -76,15 +76,7 @@ public final class QueueReservations {
     return topic != null
         && reservation.queueCount() > 0
         && (queueTable.getSeals().isInheriting(topic.topicId())
-            || !hasOpenedQueuesAfter(topic, reservation.baseVersion()));
-  }
-
-  /** A split or gathered sealed queue keeps its opened version, but changes the layout's. */
-  private boolean hasOpenedQueuesAfter(TopicMetadata topic, long baseVersion) {
-    return topic.hasQueueOpenedAfter(baseVersion)
-        || (baseVersion < topic.layoutVersion()
-            && queueTable.getMetadata().getShards().isEnabled()
-            && !topic.sealedRanges().isEmpty());
+            || !TopicLookup.hasNewQueuesAfter(queueTable, topic, reservation.baseVersion()));
   }
 
   private long computeBytes(@Nullable QueueReservation reservation) {

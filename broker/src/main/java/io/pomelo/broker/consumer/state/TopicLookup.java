@@ -35,6 +35,18 @@ public final class TopicLookup {
     }
   }
 
+  /**
+   * Returns whether a split or a move of open or sealed queues may have followed {@code version}.
+   */
+  public static boolean hasNewQueuesAfter(
+      QueueTable queueTable, TopicMetadata topic, long version) {
+    // A split or gathered sealed queue keeps its opened version, but changes the layout's.
+    return topic.hasQueueOpenedAfter(version)
+        || (version < topic.layoutVersion()
+            && queueTable.getMetadata().getShards().isEnabled()
+            && !topic.sealedRanges().isEmpty());
+  }
+
   /** Throws METADATA_STALE unless the replica has applied {@code requiredMetadataVersion}. */
   public static void checkVersion(QueueTable queueTable, long requiredMetadataVersion) {
     long version = queueTable.getMetadata().getVersion();
