@@ -4,6 +4,7 @@ during the conversion, and a split and a move follow. Clients of 0.3.0 run throu
 import argparse
 import json
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -11,10 +12,11 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 import checker
 import recorder
-from recorder import PROJECT_DIRECTORY, RECOVERY_TIMEOUT_S, run_cli
+from recorder import PROJECT_DIRECTORY, RECOVERY_TIMEOUT_S, SOURCE_DIRECTORY, run_cli
 from upgrade import Upgrade
 
 TOPICS = ("orders", "payments", "timers", "invoices")
+STOCK_GROUP = "rocketmq_ordered"
 
 
 class SealedUpgrade(Upgrade):
@@ -74,11 +76,19 @@ class SealedUpgrade(Upgrade):
         self.start_consumer(group)
         recorder.NATIVE_JARS = old_jars
 
+    def start_stock_consumer(self):
+        sources = (SOURCE_DIRECTORY / f"{name}.java" for name in ("History", "RocketMqConsumer", "RocketMqProducer"))
+        subprocess.run([self.java_home / "bin/javac", "-proc:none", "-cp", recorder.ROCKETMQ_JARS,
+                        "-d", self.directory / "classes", *sources], check=True)
+        self.start_consumer(STOCK_GROUP)
+
     def record_history(self):
         self.run_old_cli("cluster", "start", "--directory", self.directory / "cluster", "--base-port", self.options.base_port,
                          "--disk-budget", "384MiB", "--memory-budget", "384MiB", "--thread-count", 1)
         self.wait_until_healthy()
         self.start_old_workload()
+        if self.options.stock_consumer:
+            self.start_stock_consumer()
         self.seal_generations()
         if self.options.new_member:
             self.start_new_member("ordered")
@@ -108,13 +118,13 @@ class MergedHistory(checker.History):
         for group in self.deliveries.keys() - {"replay", "dead"}:
             for index, delivery in enumerate(self.deliveries[group]):
                 final = stored.get(delivery.number, delivery)
-                self.deliveries[group][index] = delivery._replace(
-                    message_id=final.message_id, queue=final.queue, offset=final.offset)
+                message_id = delivery.message_id if group == STOCK_GROUP else final.message_id
+                self.deliveries[group][index] = delivery._replace(message_id=message_id, queue=final.queue, offset=final.offset)
 
 
 def check_history(history_directory):
     for group in checker.SUBSCRIPTIONS:
-        if group.startswith(("rocketmq", "grpc")):
+        if group.startswith(("rocketmq", "grpc")) and not any(history_directory.glob(f"consumer-{group}-*")):
             checker.SUBSCRIPTIONS[group] = lambda send: False
     checker.SUBSCRIPTIONS["replay"] = lambda send: True
     checker.ORDERED_GROUPS += ("replay",)
@@ -132,6 +142,7 @@ def main():
     parser.add_argument("directory", type=Path, help="output directory, which must not exist")
     parser.add_argument("--no-kills", dest="kills", action="store_false", help="kill no group during the conversion")
     parser.add_argument("--new-member", action="store_true", help="add a consumer of this release to one consumer group")
+    parser.add_argument("--stock-consumer", action="store_true", help="add an orderly Remoting consumer; needs the jars of pom.xml")
     parser.set_defaults(groups=1)
     experiment = SealedUpgrade(parser.parse_args())
     try:
