@@ -110,6 +110,11 @@ public final class Node implements AutoCloseable {
         new HttpListener(config, new ReplicaThreadInspector(router, replicaThread), security);
   }
 
+  /** {@code handler} runs on the replica thread when an operator asks the node to stop. */
+  void setStopHandler(Runnable handler) {
+    router.setStopHandler(handler);
+  }
+
   /**
    * Recovers the data directory, and then opens the ports, so that no client waits on a node that
    * cannot answer yet.

@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess {
   private static final int FAILURE_EXIT_CODE = 1;
 
+  /** As after SIGTERM. It is not 0, so a supervisor that restarts only on failure does so too. */
+  private static final int STOP_EXIT_CODE = 143;
+
   private NodeProcess() {}
 
   /**
@@ -62,7 +65,13 @@ public final class NodeProcess {
                   stopped.complete(true);
                 },
                 "shutdown"));
+    node.setStopHandler(() -> new Thread(NodeProcess::exitOnRequest, "stop").start());
     stopped.join();
+  }
+
+  private static void exitOnRequest() {
+    LoggerFactory.getLogger(NodeProcess.class).info("Stopping for 'pomelo cluster restart'");
+    System.exit(STOP_EXIT_CODE);
   }
 
   /** Skips the graceful stop, which would act on state that is no longer reliable. */

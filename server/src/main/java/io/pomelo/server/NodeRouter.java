@@ -67,6 +67,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   private Executor replicaThread = Runnable::run;
   private Function<String, PreviousLogins> previousLogins = _ -> new PreviousLogins(0, List.of());
   private @Nullable DataVolume dataVolume;
+  private volatile @Nullable Runnable stopHandler;
   private volatile boolean mayBeInRoutes;
   private @Nullable BootstrapPlan plan;
   private @Nullable NodeReplicas replicas;
@@ -83,6 +84,21 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
 
   void connectSecurity(NodeSecurity security) {
     previousLogins = security::listPreviousLogins;
+  }
+
+  void setStopHandler(Runnable stopHandler) {
+    this.stopHandler = stopHandler;
+  }
+
+  private void handleStopRequest(Request request) {
+    Runnable handler = stopHandler;
+    if (handler == null) {
+      throw new PomeloException(
+          ErrorCode.UNSUPPORTED_REQUEST,
+          describeNode() + " is starting, or has no process of its own");
+    }
+    request.sendResponse(Encodable.EMPTY);
+    handler.run();
   }
 
   void setDataVolume(@Nullable DataVolume dataVolume) {
@@ -198,6 +214,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
               getHealth()
                   .restrictToVersion(
                       request.decodeBody(body, NodeHealthRequest::decode).formatVersion()));
+      case STOP_NODE -> handleStopRequest(request);
       case LIST_PREVIOUS_LOGINS ->
           request.sendResponse(previousLogins.apply(request.decodeBody(body, Wire::readString)));
       case EXCHANGE_COMMIT ->

@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
       ClusterVerifyBackupCommand.class,
       ClusterRestoreCommand.class,
       ClusterStopCommand.class,
+      ClusterRestartCommand.class,
       ClusterInitCommand.class,
       ClusterSecureCommand.class,
       ClusterBootstrapCommand.class,

@@ -13,6 +13,7 @@ public enum FrameType {
   BOOTSTRAP(2, Target.NODE),
   TRANSFER_LEADERSHIP(3, Target.NODE),
   GET_NODE_HEALTH(4, Target.NODE),
+  STOP_NODE(146, Target.NODE),
   LIST_PREVIOUS_LOGINS(217, Target.NODE),
   RELAY(123, Target.NODE),
   EXCHANGE_COMMIT(144, Target.NODE),

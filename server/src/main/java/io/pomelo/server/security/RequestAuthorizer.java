@@ -147,6 +147,7 @@ public final class RequestAuthorizer {
           SET_GROUP_STATUS,
           ABANDON_GROUPS,
           DESCRIBE_EXCLUDED_GROUP,
+          STOP_NODE,
           LIST_PREVIOUS_LOGINS,
           LIST_CREDENTIALS ->
           () -> principal.checkPermission(ADMIN);
