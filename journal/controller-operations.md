@@ -56,3 +56,22 @@ from a group id, so backups of such a cluster could not have been restored.
 | Restore or promotion of the controller, removal of the group | Fails. A copy that has begun is finished by its Raft group |
 | Mixed versions | Below format version 4, the command line sends the single `UPDATE_NODE` of 0.3.0 |
 | Splits, moves, transactions, timers, clients | As for the restart of one node |
+
+## Dead-letter moves
+
+The caller's plan has each copy's topic, key, tag and properties, and names its body by location. The rules that build copies therefore stay in the client,
+and no body enters the controller's log. The controller sends a copy through an ordinary producer session, whose id and sequence it logs first.
+The old driver tried the original and fell back to a copy after a refusal. The plan now asks `CHECK_PROGRESS_CHANGE` first, so a command with an
+undeliverable letter changes nothing. Apply compares each original's position with the expiry, which replaces a second lookup after the change.
+
+| Meets | Dead-letter move |
+|---|---|
+| The caller dies | While it plans: nothing changes. Later: finishes. A plan above 4 MiB is several operations, and the letters of those not yet started stay listed |
+| Controller or group failover | The logged append or step is repeated, and gets its first outcome. Only if its session has expired is a copy sent twice |
+| Split or move | A refused append or step is planned again in the next layout |
+| Reset, or a second move of the same group | Runs afterward. A second addition finds its message acknowledged, and fails |
+| A quota, an expired original, a deleted topic | Fails at that letter, which stays listed with all later ones |
+| The acknowledgement exceeds the range limit after its check | An addition discards its dead letter. A resolution fails, and says that delivered letters are still listed |
+| Full disk | Fences its session and fails, because waiting would block the reset that frees the disk |
+| Restore or promotion of the controller | Fails. A source is acknowledged only after its delivery, so nothing is lost |
+| Sealed queues, mixed versions | Refused |

@@ -447,3 +447,4 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | `StoppedBroadcastTest#checkRestart` | Waits 1.5 s before the new consumer. On a fast machine it started within a second of the last timers, which a start by time includes, and got three of them |
 | `RestoreTest#consumerWithItsOwnOffsetsSkipsAndRepeatsNothing` | After a second restore, an offset of the first now also gets the saved messages. Continuing at the backup's end [skipped messages](bugs/remoting-broadcast-skips-after-restore.md) if the first backup was older, which no request shows |
 | `OffsetSequenceTest#offsetIdsAndRecallHandlesSurviveAMove` | Repeats an empty pull, as a client does. A node answers so if it learns of the split during the pull, which failed the test once |
+| `StaleChangeScenarioTest#staleAcknowledgementLosesNoRedeliveredLetter` | The late request is the controller's `RUN_PROGRESS_STEP` instead of the client's `CHANGE_PROGRESS` |

@@ -4,7 +4,11 @@ import io.pomelo.protocol.inspection.SubscriptionId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Lists, adds and resolves the dead letters of consumer groups. It is thread-safe. */
+/**
+ * Lists, adds and resolves the dead letters of consumer groups. It is thread-safe. The controller
+ * carries out each change, and finishes it even if the caller dies or gets a TIMEOUT that names the
+ * operation. A change needs format version 4.
+ */
 public interface DeadLetterAdmin {
   /**
    * The consumer group whose acknowledgements mark dead letters as resolved, which lets them

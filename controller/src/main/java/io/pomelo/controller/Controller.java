@@ -32,6 +32,7 @@ import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.MetadataChangeResponse;
+import io.pomelo.protocol.metadata.MoveDeadLettersRequest;
 import io.pomelo.protocol.metadata.OperationRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.RebalanceRequest;
@@ -411,6 +412,7 @@ public final class Controller implements StateMachine, RequestHandler {
       case ABANDON_GROUPS -> AbandonGroupsRequest.decode(body);
       case REBALANCE -> RebalanceRequest.decode(body);
       case REPLACE_NODE -> ReplaceNodeRequest.decode(body);
+      case MOVE_DEAD_LETTERS -> MoveDeadLettersRequest.decode(body);
       case RESET_SUBSCRIPTION -> ResetSubscriptionRequest.decode(body);
       case SET_GROUP_STATUS -> SetGroupStatusRequest.decode(body);
       default ->

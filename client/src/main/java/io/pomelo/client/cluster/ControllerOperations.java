@@ -64,11 +64,12 @@ public final class ControllerOperations {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private static Throwable explainRefusal(Throwable failure) {
+  /** Replaces the error with which a node of an earlier release refuses an operation's request. */
+  public static Throwable explainRefusal(Throwable failure) {
     return isUnknownFrame(failure)
         ? new PomeloException(
             ErrorCode.UNSUPPORTED_REQUEST,
-            "the operation needs format version 4 in the controller; finish the upgrade",
+            "the operation needs format version 4; finish the upgrade",
             failure)
         : failure;
   }

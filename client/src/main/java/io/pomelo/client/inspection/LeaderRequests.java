@@ -15,22 +15,15 @@ import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.inspection.ChangeProgressRequest;
-import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
-import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FencingToken;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -217,64 +210,6 @@ public final class LeaderRequests {
                 topic.topicId(), topic.layoutVersion(), consumerGroup, needsExactStart),
             response -> DescribeQueuesResponse.decode(response).queues()),
         List.of());
-  }
-
-  /** Applies {@code action} at the given offsets, in as many requests as their number needs. */
-  CompletableFuture<Void> changeProgress(
-      SubscriptionId subscription, Action action, List<Map.Entry<QueueMetadata, Long>> offsets) {
-    return changeProgress(
-        subscription,
-        /* createsSubscription= */ false,
-        action,
-        offsets,
-        ChangeProgressRequest.ANY_LAYOUT);
-  }
-
-  /** Fails as an acknowledgement of {@code offsets} would, and moves no offset. */
-  CompletableFuture<Void> checkAcknowledgement(
-      SubscriptionId subscription,
-      boolean createsSubscription,
-      List<Map.Entry<QueueMetadata, Long>> offsets) {
-    return sendChanges(
-        offsets,
-        part ->
-            new ChangeProgressRequest(subscription, createsSubscription, Action.ACKNOWLEDGE, part)
-                .toCheck());
-  }
-
-  CompletableFuture<Void> changeProgress(
-      SubscriptionId subscription,
-      boolean createsSubscription,
-      Action action,
-      List<Map.Entry<QueueMetadata, Long>> offsets,
-      long layoutVersion) {
-    return sendChanges(
-        offsets,
-        part ->
-            new ChangeProgressRequest(subscription, createsSubscription, action, part)
-                .withLayoutVersion(layoutVersion));
-  }
-
-  private CompletableFuture<Void> sendChanges(
-      List<Map.Entry<QueueMetadata, Long>> offsets,
-      Function<List<QueueOffset>, ChangeProgressRequest> requestFactory) {
-    Map<Integer, List<QueueOffset>> offsetsByGroupId = new TreeMap<>();
-    offsets.forEach(
-        entry ->
-            offsetsByGroupId
-                .computeIfAbsent(entry.getKey().groupId(), groupId -> new ArrayList<>())
-                .add(new QueueOffset(entry.getKey().queueId(), entry.getValue())));
-
-    return runForEach(
-        List.copyOf(offsetsByGroupId.entrySet()),
-        group ->
-            runForEach(
-                partitionList(group.getValue(), ChangeProgressRequest.MAX_OFFSETS),
-                part -> {
-                  ChangeProgressRequest change = requestFactory.apply(part);
-                  return sendFenced(
-                      group.getKey(), change.subscription(), FrameType.CHANGE_PROGRESS, change);
-                }));
   }
 
   /**

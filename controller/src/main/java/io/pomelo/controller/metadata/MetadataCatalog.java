@@ -21,6 +21,7 @@ import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.protocol.metadata.MoveDeadLettersRequest;
 import io.pomelo.protocol.metadata.OperationRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.RebalanceRequest;
@@ -395,6 +396,7 @@ public final class MetadataCatalog implements Encodable {
 
   private ClusterMetadata startOperation(OperationRequest request) {
     switch (request) {
+      case MoveDeadLettersRequest move -> DeadLetterRules.checkRequest(move, metadata);
       case ReplaceNodeRequest replacement -> {
         var _ = topologyEditor.updateNode(metadata, replacement.node());
       }

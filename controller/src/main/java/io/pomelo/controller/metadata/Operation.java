@@ -17,11 +17,16 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings(
     "ArrayRecordComponent") // Instances are not compared, and the array is never written.
 public record Operation(
-    StepId stepId, OperationRequest request, int completedCount, byte[] progress) {
+    StepId stepId,
+    OperationRequest request,
+    int requestBytes,
+    int completedCount,
+    byte[] progress) {
   static Operation readFrom(ByteBuf source) {
     return new Operation(
         StepId.decode(source),
         OperationRequest.decodeWithKind(source),
+        Wire.readVarInt(source),
         Wire.readVarInt(source),
         Wire.readBytes(source));
   }
@@ -29,6 +34,7 @@ public record Operation(
   void writeTo(ByteBuf target) {
     stepId.encode(target);
     request.encodeWithKind(target);
+    Wire.writeVarInt(target, requestBytes);
     Wire.writeVarInt(target, completedCount);
     Wire.writeBytes(target, progress);
   }

@@ -3,7 +3,6 @@ package io.pomelo.controller.metadata;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.metadata.OperationRequest;
@@ -26,7 +25,7 @@ public final class OperationCatalog {
   static final int MAX_OPERATIONS_PER_SUBJECT = 16;
 
   /** Bounds the memory of the requests. */
-  static final int MAX_ITEMS = 1 << 18;
+  static final int MAX_REQUEST_BYTES = 16 << 20;
 
   static final int MAX_ENDED_OPERATIONS = 1024;
   private static final String SECTION = "operations";
@@ -67,18 +66,19 @@ public final class OperationCatalog {
    * Throws, and changes nothing, if the running operations leave no capacity for {@code request}.
    */
   void addOperation(long operationId, OperationRequest request) {
-    Limits.checkLimit("operation size", request.countItems(), MAX_ITEMS, "items");
+    ByteBuf encoding = Unpooled.buffer();
+    request.encode(encoding);
     BitSet slots = new BitSet();
-    int itemCount = request.countItems();
+    int requestBytes = encoding.readableBytes();
     int subjectCount = 0;
     for (Operation other : operationsById.values()) {
       slots.set(other.stepId().slot());
-      itemCount += other.request().countItems();
+      requestBytes += other.requestBytes();
       subjectCount += other.request().describeSubject().equals(request.describeSubject()) ? 1 : 0;
     }
     int slot = slots.nextClearBit(0);
     if (slot == StepId.SLOT_COUNT
-        || itemCount > MAX_ITEMS
+        || requestBytes > MAX_REQUEST_BYTES
         || subjectCount == MAX_OPERATIONS_PER_SUBJECT) {
       throw new PomeloException(
           ErrorCode.OVERLOADED,
@@ -86,7 +86,9 @@ public final class OperationCatalog {
               .formatted(operationsById.size(), subjectCount, request.describeSubject()));
     }
     operationsById.put(
-        operationId, new Operation(new StepId(slot, operationId, 0), request, 0, new byte[0]));
+        operationId,
+        new Operation(
+            new StepId(slot, operationId, 0), request, encoding.readableBytes(), 0, new byte[0]));
   }
 
   boolean isCurrent(StepId stepId) {
@@ -102,6 +104,7 @@ public final class OperationCatalog {
         new Operation(
             new StepId(base.slot(), base.operationId(), base.revision() + 1),
             current.request(),
+            current.requestBytes(),
             update.completedCount(),
             update.progress());
     if (update.outcome() == null) {

@@ -67,7 +67,7 @@ public final class OperationDriver {
     reports = new GroupReports(clock);
     recovery = new MetadataRecovery(catalog, log, proposer, clock);
     reassignments = new ReassignmentDriver(catalog, log, proposer, clock, reports);
-    scheduler = new OperationScheduler(catalog, proposer, clock);
+    scheduler = new OperationScheduler(catalog, proposer, clock, reports);
     nextCheckNanos = clock.getMonotonicNanos();
     nextRemovalNanos = nextCheckNanos;
   }

@@ -45,9 +45,16 @@ final class OperationRun {
   private final MetadataCatalog catalog;
   private final Proposer proposer;
   private final Clock clock;
+  private final NodeRequestSender sender;
   private @Nullable Wait currentWait;
 
-  OperationRun(Operation operation, MetadataCatalog catalog, Proposer proposer, Clock clock) {
+  OperationRun(
+      Operation operation,
+      MetadataCatalog catalog,
+      Proposer proposer,
+      Clock clock,
+      NodeRequestSender sender) {
+    this.sender = sender;
     this.operation = operation;
     this.catalog = catalog;
     this.proposer = proposer;
@@ -62,6 +69,10 @@ final class OperationRun {
     return catalog.getMetadata();
   }
 
+  long getWallTimeMs() {
+    return clock.getWallTimeMs();
+  }
+
   /** Returns what {@link #saveProgress} has stored, or null before the first update. */
   <T> @Nullable T readProgress(Function<ByteBuf, T> decoder) {
     return operation.progress().length == 0
@@ -73,7 +84,7 @@ final class OperationRun {
     return currentWait == null ? "" : currentWait.describeCause();
   }
 
-  void poll(NodeRequestSender sender) {
+  void poll() {
     while (currentWait != null) {
       Runnable continuation = currentWait.poll(sender);
       if (continuation == null) {
@@ -145,6 +156,15 @@ final class OperationRun {
         },
         Set.of(),
         outcomeHandler);
+  }
+
+  /** Sends a request whose loss is harmless to each node of a group. */
+  void notifyGroup(int groupId, FrameType type, Encodable body) {
+    getMetadata()
+        .listGroupNodes(groupId)
+        .forEach(
+            node ->
+                sender.sendRequest(node.nodeId(), type, body, NodeRequestSender.IGNORE_OUTCOME));
   }
 
   void saveProgress(int completedCount, Encodable progress) {

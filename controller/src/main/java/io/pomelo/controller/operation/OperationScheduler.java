@@ -7,6 +7,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.metadata.MoveDeadLettersRequest;
 import io.pomelo.protocol.metadata.OperationRequest;
 import io.pomelo.protocol.metadata.ReplaceNodeRequest;
 import io.pomelo.protocol.metadata.ResetSubscriptionRequest;
@@ -29,9 +30,12 @@ public final class OperationScheduler {
   private final MetadataCatalog catalog;
   private final Proposer proposer;
   private final Clock clock;
+  private final GroupReports reports;
   private Map<String, OperationRun> runsBySubject = Map.of();
 
-  OperationScheduler(MetadataCatalog catalog, Proposer proposer, Clock clock) {
+  OperationScheduler(
+      MetadataCatalog catalog, Proposer proposer, Clock clock, GroupReports reports) {
+    this.reports = reports;
     this.catalog = catalog;
     this.proposer = proposer;
     this.clock = clock;
@@ -49,10 +53,10 @@ public final class OperationScheduler {
       if (!runs.containsKey(subject)) {
         OperationRun run = runsBySubject.get(subject);
         if (run == null || !run.getOperation().stepId().equals(operation.stepId())) {
-          run = startRun(operation);
+          run = startRun(operation, sender);
         }
         runs.put(subject, run);
-        run.poll(sender);
+        run.poll();
       }
     }
     runsBySubject = runs;
@@ -87,8 +91,8 @@ public final class OperationScheduler {
     return runningId == operation.getId() ? run.describeWait() : "operation " + runningId;
   }
 
-  private OperationRun startRun(Operation operation) {
-    OperationRun run = new OperationRun(operation, catalog, proposer, clock);
+  private OperationRun startRun(Operation operation, NodeRequestSender sender) {
+    OperationRun run = new OperationRun(operation, catalog, proposer, clock, sender);
     if (RestoreGeneration.getGeneration(operation.getId())
         < RestoreGeneration.getGeneration(catalog.getMetadata().getVersion())) {
       // The lost part of the log may have finished it, and a later operation that it would undo.
@@ -102,6 +106,7 @@ public final class OperationScheduler {
     switch (operation.request()) {
       case ReplaceNodeRequest replacement ->
           new ReplacementRunner(run, replacement.node(), catalog.getOperations(), clock).resume();
+      case MoveDeadLettersRequest move -> new DeadLetterRunner(run, move, reports).resume();
       case ResetSubscriptionRequest reset -> new ResetRunner(run, reset).resume();
     }
     return run;

@@ -9,11 +9,12 @@ import java.util.List;
  * response is the operation's id. It needs format version 4.
  */
 public sealed interface OperationRequest extends MetadataChangeRequest
-    permits ResetSubscriptionRequest, ReplaceNodeRequest {
+    permits ResetSubscriptionRequest, ReplaceNodeRequest, MoveDeadLettersRequest {
   /** The position in {@link #KINDS} is the wire value. */
   enum Kind {
     RESET,
-    NODE_REPLACEMENT
+    NODE_REPLACEMENT,
+    DEAD_LETTER_MOVE
   }
 
   List<Kind> KINDS = List.of(Kind.values());
@@ -22,6 +23,7 @@ public sealed interface OperationRequest extends MetadataChangeRequest
   static OperationRequest decodeWithKind(ByteBuf source) {
     return switch (Wire.readEnum(source, KINDS)) {
       case RESET -> ResetSubscriptionRequest.decode(source);
+      case DEAD_LETTER_MOVE -> MoveDeadLettersRequest.decode(source);
       case NODE_REPLACEMENT -> ReplaceNodeRequest.decode(source);
     };
   }

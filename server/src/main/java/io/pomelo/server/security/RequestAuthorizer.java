@@ -42,6 +42,7 @@ import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
+import io.pomelo.protocol.metadata.MoveDeadLettersRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.ResetSubscriptionRequest;
 import io.pomelo.protocol.metadata.TopicConfig;
@@ -127,6 +128,8 @@ public final class RequestAuthorizer {
           this::denyRequest;
       case REPORT_BUDGET, RESERVE_QUEUES, RUN_PROGRESS_STEP -> this::denyRequest;
       case RESET_SUBSCRIPTION -> checkBody(ResetSubscriptionRequest::decode, this::checkReset);
+      case MOVE_DEAD_LETTERS ->
+          checkBody(MoveDeadLettersRequest::decode, this::checkDeadLetterMove);
       case DESCRIBE_OPERATIONS ->
           checkBody(DescribeOperationsRequest::decode, this::checkOperationsVisible);
       case READ_SHARD,
@@ -217,7 +220,7 @@ public final class RequestAuthorizer {
           checkBody(
               SubscriptionPageRequest::decode,
               page -> checkGroupVisible(page.subscription().consumerGroup()));
-      case CHANGE_PROGRESS ->
+      case CHANGE_PROGRESS, CHECK_PROGRESS_CHANGE ->
           checkProgressChange(source -> ChangeProgressRequest.decode(source).subscription());
       case SUSPEND_ASSIGNMENTS ->
           checkProgressChange(source -> SuspendAssignmentsRequest.decode(source).subscription());
@@ -379,6 +382,19 @@ public final class RequestAuthorizer {
     principal.checkPermission(
         ADMIN_GROUP, getOwningGroup(reset.consumerGroup(), reset.topicName()));
     principal.checkPermission(CONSUME, reset.topicName());
+  }
+
+  /** The controller reads and writes for the sender, so the sender must be permitted to do both. */
+  private void checkDeadLetterMove(MoveDeadLettersRequest move) {
+    principal.checkPermission(ADMIN_GROUP, move.consumerGroup());
+    for (MoveDeadLettersRequest.Transfer transfer : move.transfers()) {
+      transfer
+          .listLocations()
+          .forEach(location -> principal.checkPermission(CONSUME, location.topicName()));
+      if (transfer.copy() != null) {
+        principal.checkPermission(PRODUCE, transfer.copy().topicName());
+      }
+    }
   }
 
   private void checkOperationsVisible(DescribeOperationsRequest describe) {

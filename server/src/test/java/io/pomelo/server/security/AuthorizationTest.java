@@ -67,6 +67,7 @@ import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
+import io.pomelo.protocol.metadata.MoveDeadLettersRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.ResetSubscriptionRequest;
 import io.pomelo.protocol.metadata.TopicConfig;
@@ -530,6 +531,13 @@ class AuthorizationTest {
             /* isDryRun= */ false));
     bodies.put(FrameType.GET_FENCING_TOKEN, subscription);
     bodies.put(FrameType.CHECK_ADDRESSEE, subscription);
+    bodies.put(
+        FrameType.CHECK_PROGRESS_CHANGE,
+        new ChangeProgressRequest(
+            subscription, false, ChangeProgressRequest.Action.ACKNOWLEDGE, List.of()));
+    bodies.put(
+        FrameType.MOVE_DEAD_LETTERS,
+        new MoveDeadLettersRequest(operationId, "owner", false, 0, List.of()));
     bodies.put(
         FrameType.RESET_SUBSCRIPTION,
         new ResetSubscriptionRequest(operationId, "owner", topic, topicId, 0, List.of()));

@@ -103,6 +103,23 @@ class InspectionAuthorizationTest {
     assertThat(member.listDeadLetters(group, MessageQuery.ALL, 10)).isEmpty();
   }
 
+  /** The controller sends the copy, with permissions that its caller lacks. */
+  @Test
+  void republishingNeedsThePermissionToProduce() {
+    subscribeGroup();
+    String messageId = owner.newProducer().send(createMessage(topic)).getMessageId();
+    DeadLetterAdmin operator =
+        openAdmin("consume=" + topic, "admin-group=" + group).getDeadLetters();
+    List<String> ids = List.of(operator.addDeadLetter(group, messageId));
+
+    assertFailsWith(
+        PERMISSION_DENIED, () -> operator.resolveDeadLetters(group, ids, Resolution.REPUBLISH));
+
+    assertThat(readBodies(topic)).containsExactly("body");
+    operator.resolveDeadLetters(group, ids, Resolution.DISCARD);
+    assertThat(operator.listDeadLetters(group, MessageQuery.ALL, 10)).isEmpty();
+  }
+
   @Test
   void forgedDeadLetterIsNotRepublished() {
     subscribeGroup();

@@ -218,7 +218,7 @@ final class Operator {
       return;
     }
     hasAddedDeadLetter = true;
-    attemptCall(
+    attemptOperation(
         admin.getDeadLetters().addDeadLetterAsync(GROUP, message.getMessageId()),
         _ -> {
           history.getEntry(message).isPoisonous = false;
@@ -247,7 +247,7 @@ final class Operator {
 
   /** A letter whose original has expired can only be published again. */
   private void resolveDeadLetter(DeadLetter deadLetter, DeadLetterAdmin.Resolution resolution) {
-    attemptCall(
+    attemptOperation(
         admin
             .getDeadLetters()
             .resolveDeadLettersAsync(GROUP, List.of(deadLetter.copy().messageId()), resolution),

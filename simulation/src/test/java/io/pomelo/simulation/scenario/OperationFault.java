@@ -44,11 +44,16 @@ enum OperationFault {
     CompletableFuture<List<Runnable>> injection = new CompletableFuture<>();
     scenario.cluster.addObserver(
         new ClusterObserver() {
+          private boolean hasStarted;
           private int requestCount;
 
           @Override
           public void onRequest(Machine machine, FrameType type, ByteBuf body) {
-            if (types.contains(type)
+            // The caller sends some of the same requests while it plans.
+            hasStarted |=
+                type == FrameType.RESET_SUBSCRIPTION || type == FrameType.MOVE_DEAD_LETTERS;
+            if (hasStarted
+                && types.contains(type)
                 && Scenario.getReplica(machine).isLeader()
                 && ++requestCount == requestNumber) {
               scenario.kernel.scheduleEvent(
@@ -71,7 +76,11 @@ enum OperationFault {
     scenario.awaitRecovery();
     outage.close();
     if (this != CALLER_DIES) {
-      scenario.awaitResult(result);
+      scenario.runUntil("the call ends", result::isDone);
+      if (result.isCompletedExceptionally()) {
+        // The outage can outlast the request timeout.
+        assertThat(result.exceptionNow()).hasMessageContaining("continues in the controller");
+      }
     }
     awaitIdleController(scenario);
     return true;

@@ -34,8 +34,7 @@ class StaleChangeScenarioTest {
   void staleAcknowledgementLosesNoRedeliveredLetter() {
     SplitTopic split = new SplitTopic(1);
     split.createSubscription();
-    // The command's first request only checks the acknowledgement.
-    Runnable retransmission = captureRequest(split, FrameType.CHANGE_PROGRESS, /* index= */ 1);
+    Runnable retransmission = captureRequest(split, FrameType.RUN_PROGRESS_STEP);
     String deadLetterId =
         split.addDeadLetter(split.scenario.awaitResult(split.topic.startSend("1")).getMessageId());
     split.scenario.awaitResult(
@@ -243,11 +242,7 @@ class StaleChangeScenarioTest {
   }
 
   private static Runnable captureRequest(SplitTopic split, FrameType type) {
-    return captureRequest(split, type, /* index= */ 0);
-  }
-
-  private static Runnable captureRequest(SplitTopic split, FrameType type, int index) {
-    return captureRequest(split, type, index, _ -> {});
+    return captureRequest(split, type, /* index= */ 0, _ -> {});
   }
 
   /** The result sends one of the next requests of {@code type} again, to all nodes. */

@@ -6,12 +6,14 @@ import io.pomelo.broker.consumer.state.TopicLookup;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.operation.Outcome;
 import io.pomelo.protocol.operation.ProgressStepRequest;
 import io.pomelo.protocol.operation.StepId;
@@ -50,6 +52,10 @@ public final class ProgressStepService {
         .dispatcher()
         .registerLeaderHandler(
             FrameType.RUN_PROGRESS_STEP, ProgressStepRequest::decode, this::handleStep);
+    context
+        .dispatcher()
+        .registerLeaderHandler(
+            FrameType.CHECK_PROGRESS_CHANGE, ChangeProgressRequest::decode, this::handleCheck);
     context.dispatcher().registerCommandHandler(CommandType.RUN_PROGRESS_STEP, this::applyStep);
   }
 
@@ -67,6 +73,17 @@ public final class ProgressStepService {
     }
   }
 
+  /** Answers as a step with {@code change} would now end, and changes nothing. */
+  private void handleCheck(Request request, ChangeProgressRequest change) {
+    if (!change.createsSubscription()) {
+      var _ = editor.getSubscription(change.subscription(), /* createsSubscription= */ false);
+    }
+    editor.checkChange(
+        change,
+        _ -> request.sendResponse(Encodable.EMPTY),
+        refusal -> request.sendError(refusal.getErrorCode(), refusal.getMessage()));
+  }
+
   private void handleStep(Request request, ProgressStepRequest step) {
     state.checkFormatVersion(FrameType.RUN_PROGRESS_STEP, FormatVersion.V4);
     TopicLookup.checkVersion(state.getQueueTable(), step.stepId().operationId());
@@ -75,6 +92,7 @@ public final class ProgressStepService {
       request.sendResponse(known);
       return;
     }
+    editor.fenceEarlierRequests(step.change());
     editor.checkChange(
         step.change(),
         visiblePositions -> proposeStep(request, step, Outcome.SUCCESS, visiblePositions),

@@ -84,6 +84,15 @@ public final class SubscriptionEditor {
     return fence;
   }
 
+  /** Refuses late attempts of a deletion, or of a change by a client of release 0.3. */
+  void fenceEarlierRequests(ChangeProgressRequest change) {
+    var _ =
+        fence.admitChange(
+            /* token= */ null,
+            change.subscription(),
+            change.offsets().stream().mapToInt(QueueOffset::queueId).toArray());
+  }
+
   private void handleDeletion(Request request, FencedRequest<SubscriptionId> fenced) {
     fence.admitChange(fenced.token(), fenced.body(), ChangeFence.ALL_QUEUES);
     proposer.proposeRequest(request, CommandType.DELETE_SUBSCRIPTION, fenced.body());
