@@ -80,6 +80,9 @@ The first design rested on reading. These parts did not survive.
 `QueuePositionModelTest` runs models of the three clients against the table, with lost responses, reconnections and reordered commits. It found two faults that the old code had too:
 a seek backward just before a reset let a prefetched message's commit skip the replay, and a consumer that was behind replayed part of a key until it was moved. 50,000 seeds of each workload then passed.
 
+`StockConsumerScenarioTest` runs the production adapter in the simulator, behind an `EmbeddedChannel`, so no service had to give up `RemotingRequest`. Its `StockConsumer` models the three clients on the wire,
+through killed nodes and consumers, native consumers, resets, dead letters, splits and moves, and at format version 3.
+
 ## Cost
 
 One round trip to the leader for a connection's first pull of a queue, for each seek, and for each pull before the end of the ranges. One command for each move and each confirmation.
@@ -91,4 +94,6 @@ Below format version 4, a reset through the consumer's own node now prevails ove
 - Two changes within one report interval join their stale offsets. A pull consumer's commits are then ignored until its replay has passed them all.
 - `ClientOffsets` still holds starts, moves of broadcast consumers and of earlier epochs, and the mark of a refused commit. The pause of a replay keeps its 20 s limit.
 - The [VIP channel](bugs/outside-remoting-vip-channel-fails.md) needs an identity for its second connection.
-- `simulation.stock` has no consumers. That needs `OffsetService` and `PullService` without `RemotingRequest`; the model test imitates `PullResolver` instead of running it.
+- The simulated consumers take no locks, do not rebalance or seek, and run only in their scenario, not in `bin/simulate`.
+- A native consumer that closes while its queue moves can lose its last commit, which repeats messages. With a close up to 1 s after the last call, 4 of 60 seeds of
+  `pushConsumerOmitsWhatANativeConsumerHasAcknowledgedDuringAMove` did, so that test waits for the commit.

@@ -1352,6 +1352,16 @@ class OffsetSequenceTest extends Scenario {
     assertThat(pullBodies(2)).containsExactly("failing-2");
   }
 
+  /** A consumer's start sends no heartbeat while the scheduled one holds its lock. */
+  @Test
+  void pushConsumerOmitsAcknowledgedRangesAfterAQueryBeforeItsHeartbeat() throws Exception {
+    acknowledgeAllButFailingMessages();
+    assertThat(queryOffset(consumer)).isEqualTo("0");
+    sendHeartbeat(PUSH, CLUSTERING);
+
+    assertThat(pullBodies(0)).containsExactly("failing-1", "failing-2");
+  }
+
   @Test
   void litePullConsumerOmitsAcknowledgedRangesUntilItSeeks() throws Exception {
     acknowledgeAllButFailingMessages();
