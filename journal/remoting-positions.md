@@ -59,6 +59,7 @@ A client is *current* if it has confirmed the change or there is none, *moved* i
 | Restore, merge | A change without a position or skips | `RestoreTest` |
 | Deleted topic | The state goes with the subscription; offset bases recognize old offsets | `StoredOffsetTest` |
 | Native members, or another holder's lock | The pull is answered, but changes nothing | |
+| A broadcast consumer | It is not resolved, also before its heartbeat | `#reconnectedBroadcastConsumerIgnoresItsGroupsFormerSubscription` |
 | Transaction, timer | Neither has an offset before it is visible | |
 | No leader | A pull that needs it is repeated; one that continues is not affected | `MajorityLossTest` |
 | Format version 3 | `LegacyCommits` keeps the old apply, and the node decides from `GET_OFFSETS`. Its confirmations count after the upgrade | `SelfAssignmentTest#confirmationOfFormatVersion3CountsAfterTheUpgrade` |

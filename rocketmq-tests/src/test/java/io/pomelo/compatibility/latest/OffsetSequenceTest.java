@@ -1400,6 +1400,23 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
+  void reconnectedBroadcastConsumerIgnoresItsGroupsFormerSubscription() throws Exception {
+    sendMessages(3);
+    commitOffset(0);
+    resetToLatest();
+    sendHeartbeat(PUSH, BROADCASTING);
+    AdminClient admin = openNativeClient().newAdminClient();
+    awaitAssertion(
+        () ->
+            assertThat(admin.describeCluster().getAttributes().getValues("%RETRY%" + group))
+                .isNotEmpty());
+
+    reconnectConsumer();
+
+    awaitAssertion(() -> assertThat(pullBodies(1)).hasSize(2));
+  }
+
+  @Test
   void litePullConsumerFollowsAResetAcrossNodes() throws Exception {
     startLitePullConsumer();
     resetToEarliest();

@@ -8,6 +8,7 @@ import io.pomelo.connector.request.Failures;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
+import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.ResolvePullRequest;
 import io.pomelo.protocol.consumer.ResolvePullRequest.ConsumerKind;
@@ -22,6 +23,7 @@ import io.pomelo.rocketmq.consumer.ClientOffsets.State;
 import io.pomelo.rocketmq.consumer.ClientPositions.Position;
 import io.pomelo.rocketmq.consumer.OffsetCommitter.Origin;
 import io.pomelo.rocketmq.session.ConsumerData;
+import io.pomelo.rocketmq.session.SessionRegistry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,10 +51,12 @@ final class PullResolver {
   record Arrival(History history, boolean isContinuation) {}
 
   private final Gateway gateway;
+  private final SessionRegistry sessions;
   private final OffsetTracker tracker;
   private final Map<Integer, ConcurrencyLimit> requestsByGroupId = new HashMap<>();
 
-  PullResolver(Gateway gateway, OffsetTracker tracker) {
+  PullResolver(Gateway gateway, SessionRegistry sessions, OffsetTracker tracker) {
+    this.sessions = sessions;
     this.gateway = gateway;
     this.tracker = tracker;
   }
@@ -141,8 +145,10 @@ final class PullResolver {
     History history = arrival.history();
     ReadCursor cursor = tracker.getPosition(pull).cursor;
     ConsumerData consumer = pull.getSession().findConsumer(pull.getGroup());
-    if ((consumer != null && !consumer.isClustering())
-        || tracker.findState(origin) instanceof Reset) {
+    // A broadcast group may still have the subscription of its time as a clustering one.
+    boolean isBroadcast =
+        consumer == null ? sessions.isBroadcastGroup(pull.getGroup()) : !consumer.isClustering();
+    if (isBroadcast || tracker.findState(origin) instanceof Reset) {
       cursor.clearAnswer();
       return null;
     }
@@ -230,7 +236,9 @@ final class PullResolver {
           origin,
           new Replaying(response.staleOffsets(), origin.source().sequence(), /* isLogged= */ true));
     }
-    servePull(pull, origin, history, new QueueProgress(0, response.progress().ranges()));
+    List<OffsetRange> ranges = response.progress().ranges();
+    servePull(
+        pull, origin, history, ranges.isEmpty() ? NOTHING_OMITTED : new QueueProgress(0, ranges));
   }
 
   /**

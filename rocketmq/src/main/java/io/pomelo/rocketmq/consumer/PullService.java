@@ -106,7 +106,7 @@ final class PullService {
     confirmedOffsets = new ConfirmedOffsets(gateway);
     filters = new PullFilters(gateway, sessions, copies);
     evaluator = new FilterEvaluator(gateway.getRuntime());
-    resolver = new PullResolver(gateway, offsets.getTracker());
+    resolver = new PullResolver(gateway, sessions, offsets.getTracker());
     maxPullCount = cacheBytes / CACHE_BYTES_PER_PULL;
     cacheBudget = new PullCache.Budget(cacheBytes);
   }
