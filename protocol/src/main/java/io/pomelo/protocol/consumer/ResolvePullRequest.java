@@ -68,6 +68,7 @@ public record ResolvePullRequest(
     }
 
     @Override
+    @SuppressWarnings("EnumOrdinal")
     public void encode(ByteBuf target) {
       Wire.writeVarLong(target.writeByte(offsetSource.ordinal()), rangeQueryPosition);
       staleOffsets.encode(target);
@@ -87,6 +88,7 @@ public record ResolvePullRequest(
   }
 
   @Override
+  @SuppressWarnings("EnumOrdinal")
   public void encode(ByteBuf target) {
     Wire.writeString(target, consumerGroup);
     Wire.writeVarInt(target.writeLong(requiredMetadataVersion), queueId);

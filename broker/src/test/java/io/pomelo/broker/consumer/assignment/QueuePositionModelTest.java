@@ -384,7 +384,7 @@ class QueuePositionModelTest {
         int offset = consumer.buffer.remove();
         trace.add("handle " + offset);
         recordHandling(offset);
-        consumer.commitOffset = offset + 1;
+        consumer.commitOffset = offset + 1L;
       }
     }
 
