@@ -13,7 +13,7 @@ import org.agrona.collections.IntHashSet;
 
 /** The replicated state of one move on its target. */
 final class ShardImport implements Encodable {
-  private static final int QUEUE_BYTES = 16;
+
   private static final int PART_BYTES = 64;
   private static final long NO_NEAR_TIMERS = Long.MAX_VALUE;
 
@@ -93,12 +93,12 @@ final class ShardImport implements Encodable {
     copiedBytes += byteCount;
   }
 
+  /** Omits the started queues, which firing changes: each counts as a hidden queue. */
   long getMemoryBytes() {
-    return (long) QUEUE_BYTES * startedQueueIds.size()
-        + partsByParticipant.values().stream()
-            .flatMap(List::stream)
-            .mapToLong(part -> PART_BYTES + part.length)
-            .sum();
+    return partsByParticipant.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(part -> PART_BYTES + part.length)
+        .sum();
   }
 
   boolean isQueueStarted(int queueId) {
