@@ -30,25 +30,44 @@ final class HistoryCopier {
   /** The cost of an offset without a message: its index entry. */
   private static final int OFFSET_BYTES = 40;
 
+  /**
+   * A group that stays busy for longer copies at a lower rate, or its source could never be
+   * removed.
+   */
+  private static final long MAX_YIELD_MS = 30_000;
+
+  private static final int BUSY_BYTES_PER_SECOND = MAX_BYTES_PER_SECOND / 8;
+
   private static final long RETRY_INTERVAL_MS = 500;
   private static final long MAX_APPLY_LAG_BYTES = 4 << 20;
 
   private final BrokerContext context;
   private final QueueTable queues;
   private final PageReader reader;
-  private final BooleanSupplier isPaused;
+  private final BooleanSupplier isShortOfSpace;
+  private final BooleanSupplier isBusy;
   private final List<Lane> lanes = new ArrayList<>();
   private int lastQueueId = QueueTable.NO_QUEUE;
   private long nextReadNanos;
+  private long lastPollMs;
+
+  /** For how long the group has been too busy for the copy. A stall of this node does not count. */
+  private long yieldedMs;
+
   private boolean isClosed;
 
-  /** While {@code isPaused}, the copier only looks for history that its source has lost. */
   HistoryCopier(
-      BrokerContext context, QueueTable queues, PageReader reader, BooleanSupplier isPaused) {
+      BrokerContext context,
+      QueueTable queues,
+      PageReader reader,
+      BooleanSupplier isShortOfSpace,
+      BooleanSupplier isBusy) {
     this.context = context;
     this.queues = queues;
     this.reader = reader;
-    this.isPaused = isPaused;
+    this.isShortOfSpace = isShortOfSpace;
+    this.isBusy = isBusy;
+    lastPollMs = context.clock().getMonotonicMs();
     nextReadNanos = context.clock().getMonotonicNanos();
     for (int count = 0; count < LANE_COUNT; count++) {
       lanes.add(new Lane());
@@ -56,13 +75,24 @@ final class HistoryCopier {
   }
 
   void poll() {
-    if (!queues.getIndexStore().listRemoteQueueIds().isEmpty()) {
-      lanes.forEach(Lane::poll);
+    if (queues.getIndexStore().listRemoteQueueIds().isEmpty()) {
+      yieldedMs = 0;
+      return;
     }
+    long nowMs = context.clock().getMonotonicMs();
+    yieldedMs =
+        isBusy.getAsBoolean() ? yieldedMs + Math.min(nowMs - lastPollMs, RETRY_INTERVAL_MS) : 0;
+    lastPollMs = nowMs;
+    lanes.forEach(Lane::poll);
   }
 
   void close() {
     isClosed = true;
+  }
+
+  /** A paused copier only looks for history that its source has lost. */
+  private boolean isPaused() {
+    return isShortOfSpace.getAsBoolean() || (isBusy.getAsBoolean() && yieldedMs < MAX_YIELD_MS);
   }
 
   /** Takes the queues in turn, so that an unavailable source delays no other. */
@@ -120,7 +150,7 @@ final class HistoryCopier {
           queueId,
           new OffsetRange(remote.startOffset(), remote.endOffset()),
           queueId,
-          isPaused.getAsBoolean() ? 0 : PAGE_BYTES,
+          isPaused() ? 0 : PAGE_BYTES,
           new PageReader.Callback() {
             @Override
             public void onPage(MessagePage page) {
@@ -161,7 +191,9 @@ final class HistoryCopier {
       long nowNanos = context.clock().getMonotonicNanos();
       nextReadNanos =
           (nextReadNanos - nowNanos > 0 ? nextReadNanos : nowNanos)
-              + byteCount * 1_000_000_000 / MAX_BYTES_PER_SECOND;
+              + byteCount
+                  * 1_000_000_000
+                  / (isBusy.getAsBoolean() ? BUSY_BYTES_PER_SECOND : MAX_BYTES_PER_SECOND);
       int targetQueueId = queueId;
       commandPosition =
           context

@@ -29,7 +29,8 @@ public final class HistoryService implements BrokerComponent {
   private final QueueIndexStore indexStore;
   private final PageReader reader;
   private final HistoryRelease release;
-  private final BooleanSupplier isCopyPaused;
+  private final BooleanSupplier isShortOfSpace;
+  private final BooleanSupplier isBusy;
   private final LongSupplier lowestPendingPosition;
   private long nextDiscardMs = Long.MIN_VALUE;
 
@@ -37,17 +38,19 @@ public final class HistoryService implements BrokerComponent {
   private @Nullable HistoryCopier copier;
 
   /**
-   * @param isCopyPaused whether the group lacks the disk space or the time for background work
+   * @param isBusy whether the group lacks the time for background work
    * @param lowestPendingPosition a lower bound of the positions of timers and held messages
    */
   public HistoryService(
       BrokerContext context,
       QueueTable queues,
-      BooleanSupplier isCopyPaused,
+      BooleanSupplier isShortOfSpace,
+      BooleanSupplier isBusy,
       LongSupplier lowestPendingPosition) {
     this.context = context;
     this.queues = queues;
-    this.isCopyPaused = isCopyPaused;
+    this.isShortOfSpace = isShortOfSpace;
+    this.isBusy = isBusy;
     this.lowestPendingPosition = lowestPendingPosition;
     indexStore = queues.getIndexStore();
     reader = new PageReader(context, queues);
@@ -105,7 +108,7 @@ public final class HistoryService implements BrokerComponent {
 
   @Override
   public void onLeadershipGained() {
-    copier = new HistoryCopier(context, queues, reader, isCopyPaused);
+    copier = new HistoryCopier(context, queues, reader, isShortOfSpace, isBusy);
   }
 
   @Override

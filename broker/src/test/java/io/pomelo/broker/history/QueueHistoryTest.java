@@ -288,6 +288,20 @@ class QueueHistoryTest {
   }
 
   @Test
+  void groupThatStaysBusyCopiesAfterItHasYielded() {
+    createTopicWithHistory(0);
+    sendMessages(400, 1000);
+    resetProgress(getQueue(0), 400);
+    QueueMetadata queue = moveWithoutCopy(getQueue(0), 1);
+    long startMs = cluster.getGroup(1).getWallTimeMs();
+
+    cluster.advanceUntil(() -> findRemotePart(queue) == null);
+
+    assertThat(cluster.getGroup(1).getWallTimeMs() - startMs).isBetween(25_000L, 40_000L);
+    awaitRelease();
+  }
+
+  @Test
   void copyKeepsToItsRateLimit() {
     createTopicWithHistory(0);
     sendMessages(400, 50_000);
