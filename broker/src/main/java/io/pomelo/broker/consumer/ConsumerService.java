@@ -57,7 +57,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
       BrokerContext context, Checkpoint checkpoint, QueueTable queueTable, ReplicaBacklog backlog) {
     groups = new GroupState(context, checkpoint, queueTable);
     expiredOffsets = new ExpiredOffsets(queueTable, groups::getSubscriptionVersion);
-    deadLetters = new DeadLetterBacklog(queueTable, context.groupId(), groups, expiredOffsets);
+    deadLetters = new DeadLetterBacklog(context, queueTable, groups, expiredOffsets);
     synchronizer = new SubscriptionSynchronizer(context, groups);
     coordinator = new GroupCoordinator(context, groups, synchronizer, expiredOffsets);
 
@@ -203,6 +203,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   public void poll() {
     coordinator.poll();
     selfAssignments.poll();
+    deadLetters.poll();
     memberFilters.poll();
     // Waiting reads go first, or cached records could keep their connection unwritable forever.
     readScheduler.poll();

@@ -121,6 +121,8 @@ public final class CommandType {
 
   /** The body is empty; see UnrecordedRestore. */
   public static final int RECORD_RESTORE = 117;
+  /** Joins the resolved ranges of a dead-letter queue that was split. */
+  public static final int RESOLVE_ABSENT_OFFSETS = 113;
 
   /** The body is a ReportBudgetRequest. */
   public static final int SET_MEMORY_BUDGET = 160;
