@@ -448,3 +448,5 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | `RestoreTest#consumerWithItsOwnOffsetsSkipsAndRepeatsNothing` | After a second restore, an offset of the first now also gets the saved messages. Continuing at the backup's end [skipped messages](bugs/remoting-broadcast-skips-after-restore.md) if the first backup was older, which no request shows |
 | `OffsetSequenceTest#offsetIdsAndRecallHandlesSurviveAMove` | Repeats an empty pull, as a client does. A node answers so if it learns of the split during the pull, which failed the test once |
 | `StaleChangeScenarioTest#staleAcknowledgementLosesNoRedeliveredLetter` | The late request is the controller's `RUN_PROGRESS_STEP` instead of the client's `CHANGE_PROGRESS` |
+| `MoveServiceTest#sendWaitsForTheHandoverAndIsToldTheMove` | A freeze now rejects its shard's sends instead of delaying all. `#sendAfterTheHandoverIsToldTheMove` has the same assertions for a send after the decision, and `#freezeRejectsOnlyTheSendsOfItsShard` covers one before it |
+| `MoveHistory#cancelTimer` | Seed 353 repeats a successful cancellation after a purge and a compaction, and gets the documented `TIMEOUT`. That is now accepted if the first result was a success and the log no longer has the record |

@@ -201,10 +201,8 @@ public final class AdmissionScheduler<F extends Flow> {
     return cost;
   }
 
-  /** A batch mixes shards, and its successors cannot pass it, so all wait for a frozen shard. */
   private boolean canPropose() {
-    return !context.dispatcher().getFreeze().isActive()
-        && context.log().getUnappliedBytes() <= context.options().getMaxUnappliedBytes();
+    return context.log().getUnappliedBytes() <= context.options().getMaxUnappliedBytes();
   }
 
   private boolean hasWindowCapacity(long cost) {

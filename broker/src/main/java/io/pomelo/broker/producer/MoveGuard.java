@@ -1,6 +1,7 @@
 package io.pomelo.broker.producer;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.ShardFreeze;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
@@ -15,8 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class MoveGuard {
   private final int groupId;
   private final QueueTable queues;
+  private final ShardFreeze freeze;
 
-  MoveGuard(int groupId, QueueTable queues) {
+  MoveGuard(int groupId, QueueTable queues, ShardFreeze freeze) {
+    this.freeze = freeze;
     this.groupId = groupId;
     this.queues = queues;
   }
@@ -78,13 +81,28 @@ final class MoveGuard {
     return false;
   }
 
+  boolean hasFrozenShard() {
+    return freeze.isFrozen();
+  }
+
+  /**
+   * Returns whether the record at {@code index}, which is being applied at {@code position}, is of
+   * the frozen shard.
+   */
+  boolean isFrozen(ByteBuf records, int index, long position) {
+    return freeze.isFrozen(resolveQueue(records, index, position));
+  }
+
+  private int resolveQueue(ByteBuf records, int index, long position) {
+    return queues.resolveQueue(
+        MessageRecord.getQueueId(records, index),
+        position,
+        MessageRecord.getKeyHash(records, index));
+  }
+
   /** Returns 0 for a record that stays. */
   private long findMoveId(ByteBuf records, int index, long position) {
-    int queueId =
-        queues.resolveQueue(
-            MessageRecord.getQueueId(records, index),
-            position,
-            MessageRecord.getKeyHash(records, index));
+    int queueId = resolveQueue(records, index, position);
     List<ShardMove> moves = listMoves();
     for (int i = 0; i < moves.size(); i++) {
       ShardMove move = moves.get(i);

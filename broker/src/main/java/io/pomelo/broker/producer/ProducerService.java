@@ -108,7 +108,7 @@ public final class ProducerService implements BrokerComponent {
     this.diskUsage = diskUsage;
     this.backlog = backlog;
     metrics = new SendMetrics(context.clock());
-    moveGuard = new MoveGuard(context.groupId(), queues);
+    moveGuard = new MoveGuard(context.groupId(), queues, context.dispatcher().getFreeze());
     router =
         new RecordRouter(
             context.recordIds(),
@@ -318,8 +318,7 @@ public final class ProducerService implements BrokerComponent {
     if (!router.hasCapacity()) {
       return false;
     }
-    // The leader admits no send during a freeze, and a handover must never omit one.
-    context.dispatcher().getFreeze().thawShard();
+
     boolean wasAdmittedHere = command.request() != null;
     long arrivalNanos = 0;
     if (wasAdmittedHere) {

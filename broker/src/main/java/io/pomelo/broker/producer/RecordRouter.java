@@ -53,6 +53,14 @@ final class RecordRouter {
           "the credential lacks the produce permission on the topic, or a producer group for a transaction");
   private static final Refusal QUEUE_SEALED =
       new Refusal(ErrorCode.QUEUE_SEALED, "the queue was split or moved");
+
+  /**
+   * Its producer sends the record again, here or to the new owner, and the rest of its batch is
+   * stored.
+   */
+  private static final Refusal SHARD_FROZEN =
+      new Refusal(ErrorCode.QUEUE_SEALED, "the queue is being handed over to another broker group");
+
   private static final Refusal TRANSACTION_SPANS_MOVE =
       new Refusal(
           ErrorCode.INVALID_ARGUMENT,
@@ -166,7 +174,7 @@ final class RecordRouter {
       boolean continues;
       do {
         if (refusal == null) {
-          refusal = checkRecord(session, records, end, timestampMs);
+          refusal = checkRecord(session, records, end, position, timestampMs);
         }
         continues = MessageRecord.hasFlag(records, end, MessageRecord.FLAG_TRANSACTION_CONTINUES);
         end += MessageRecord.getSize(records, end);
@@ -216,7 +224,7 @@ final class RecordRouter {
   }
 
   private @Nullable Refusal checkRecord(
-      ProducerSessionState session, ByteBuf records, int index, long timestampMs) {
+      ProducerSessionState session, ByteBuf records, int index, long position, long timestampMs) {
     int markedQueueId = MessageRecord.getQueueId(records, index);
     int queueId = markedQueueId & ~MessageRecord.DENIED_QUEUE_BIT;
     if (queues.getSeals().isSealed(queueId)) {
@@ -240,6 +248,9 @@ final class RecordRouter {
     }
     if (queues.hasKeyMoved(queueId, MessageRecord.getKeyHash(records, index))) {
       return refuseMovedRecord(queueId, records, index);
+    }
+    if (moveGuard.hasFrozenShard() && mayChangeFrozenShard(records, index, position)) {
+      return SHARD_FROZEN;
     }
     String quotaMessage =
         quotas.hasViolations() ? quotas.findRefusalMessage(topic.topicId()) : null;
@@ -267,6 +278,13 @@ final class RecordRouter {
       return TOO_MANY_OVERDUE_SECONDS;
     }
     return timers.isSecondFull(deliverAtMs) ? SECOND_FULL : null;
+  }
+
+  /** The children of a split share their FIFOs, and a queue selector can put a key into several. */
+  private boolean mayChangeFrozenShard(ByteBuf records, int index, long position) {
+    return moveGuard.isFrozen(records, index, position)
+        || (queues.isSplit(MessageRecord.getQueueId(records, index), position)
+            && transactions.getKeyBacklog(records, index) > 0);
   }
 
   /** Names the move, so that the producer need not wait for the controller to publish it. */

@@ -453,6 +453,11 @@ final class MoveCluster implements AutoCloseable {
     return deliveries;
   }
 
+  boolean hasRecord(GlobalRecordId id) {
+    BrokerFixture group = groups.get(id.groupId());
+    return group.toPosition(id.recordId()) >= group.storage.getStartPosition();
+  }
+
   List<String> readBodies() {
     return readDeliveries().stream().map(Delivery::body).toList();
   }

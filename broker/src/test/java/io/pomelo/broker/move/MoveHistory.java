@@ -6,6 +6,7 @@ import io.pomelo.broker.move.MoveCluster.Delivery;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.timer.CancelTimersResponse;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -240,6 +241,13 @@ final class MoveHistory {
           .as("cancellation of %s", timer.body)
           .isIn(ErrorCode.NONE, ErrorCode.TIMER_ALREADY_FIRED, ErrorCode.REPLICA_UNAVAILABLE);
       timer.cancellation = result;
+    } else if (result == CancelTimersResponse.UNVERIFIED) {
+      // Nothing tells a valid handle from a wrong one once a purge and a compaction have dropped
+      // both traces of its timer.
+      assertThat(timer.cancellation).as("cancellation of %s", timer.body).isEqualTo(ErrorCode.NONE);
+      assertThat(cluster.hasRecord(timer.id))
+          .as("whether the record of %s exists", timer.body)
+          .isFalse();
     } else if (result != ErrorCode.REPLICA_UNAVAILABLE) {
       assertThat(result)
           .as("repeated cancellation of %s", timer.body)

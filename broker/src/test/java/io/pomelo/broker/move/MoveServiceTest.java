@@ -1,6 +1,7 @@
 package io.pomelo.broker.move;
 
 import static io.pomelo.protocol.record.MessageRecord.NOT_DELAYED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.memory.MemoryUse;
@@ -17,6 +19,7 @@ import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.move.MovedShard;
 import io.pomelo.protocol.move.OwnerRequest;
+import io.pomelo.protocol.move.ReadShardRequest;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.protocol.record.MessageRecord;
@@ -52,11 +55,12 @@ class MoveServiceTest {
   }
 
   @Test
-  void sendWaitsForTheHandoverAndIsToldTheMove() {
+  void sendAfterTheHandoverIsToldTheMove() {
     client.sendMessage("a", "before");
     TestMessage late = TestMessage.of(cluster.getTopic(), "a", "late");
     long moveId = beginMoveAndAwaitFreeze();
     cluster.isControllerDown = true;
+    cluster.runUntil("the shard is handed over", () -> cluster.getOwnerId("a") == 1);
 
     ProduceResponse.Rejection rejection =
         client.getProducer(0).sendBatch(late).rejections().getFirst();
@@ -328,6 +332,49 @@ class MoveServiceTest {
     assertThat(cluster.readBodies()).containsExactly("committed", "timer");
     assertThat(cluster.getBroker(1).getMemory().getUsedBytes(MemoryUse.QUEUES)).isZero();
     assertThat(cluster.getBroker(1).getRetainedPosition()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void freezeRejectsOnlyTheSendsOfItsShard() {
+    cluster.createTopic("staying", 1, 0);
+    long hash = KeyHash.getRoutingHash(KeyHash.hashKey("a".getBytes(UTF_8)));
+    int shardId = cluster.detachHashesFrom(hash);
+    cluster.synchronizeMetadata();
+    client.sendMessage("a", "before");
+    cluster.isRequestLost = call -> call.type() == FrameType.DECIDE_MOVE;
+    cluster.beginMove(shardId, 1);
+    cluster.runUntil(
+        "the target is ready", () -> cluster.sentCalls.stream().anyMatch(cluster.isRequestLost));
+    TopicMetadata staying = cluster.getBroker(0).getMetadata().getTopic("staying");
+    long startMs = cluster.getWallTimeMs();
+
+    ProduceResponse response =
+        client
+            .getProducer(0)
+            .sendBatch(
+                TestMessage.of(cluster.getTopic(), "a", "frozen"),
+                TestMessage.of(staying, "b", "stored"));
+
+    assertThat(cluster.getWallTimeMs() - startMs).isLessThan(10);
+    assertThat(response.rejections())
+        .extracting(ProduceResponse.Rejection::errorCode)
+        .containsExactly(ErrorCode.QUEUE_SEALED);
+    assertThat(
+            cluster
+                .getBroker(0)
+                .getQueues()
+                .getIndexStore()
+                .getEndOffset(staying.listQueues().getFirst().queueId()))
+        .isEqualTo(1);
+    cluster.isRequestLost = _ -> false;
+    cluster.awaitMoves();
+    assertThat(cluster.sentCalls)
+        .filteredOn(
+            call ->
+                call.type() == FrameType.READ_SHARD
+                    && ReadShardRequest.decode(call.body().duplicate()).mayFreeze())
+        .hasSize(1);
+    assertThat(cluster.readBodies()).containsExactly("before");
   }
 
   @Test

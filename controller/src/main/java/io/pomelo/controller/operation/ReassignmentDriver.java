@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
 public final class ReassignmentDriver {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReassignmentDriver.class);
 
-  /** A source serves one move at a time, since a freeze defers all of its sends. */
+  /** A source serves one move at a time, since it freezes one shard at a time. */
   private static final int MAX_MOVES_PER_TARGET = 2;
 
   private static final int MAX_WAITING_DRY_RUNS = 64;
