@@ -72,7 +72,7 @@ import java.util.SequencedMap;
 
 /** One replica's broker: it assembles the components and passes the replica's events to them. */
 public final class Broker implements StateMachine, RequestHandler {
-  /** The copy of history pauses while apply or delivery is further behind. */
+  /** The copy of history yields while apply or delivery is further behind. */
   private static final long MAX_HISTORY_COPY_DELAY_MS = 100;
 
   private final ReplicatedLog log;
@@ -181,9 +181,8 @@ public final class Broker implements StateMachine, RequestHandler {
         new HistoryService(
             context,
             queues,
-            () ->
-                diskUsage.isShortOfSpace()
-                    || backlog.computeGroupDelayMs() > MAX_HISTORY_COPY_DELAY_MS,
+            diskUsage::isShortOfSpace,
+            () -> backlog.computeGroupDelayMs() > MAX_HISTORY_COPY_DELAY_MS,
             () ->
                 Math.min(timers.getLowestPendingPosition(), transactions.getLowestHeldPosition()));
     migration =
@@ -253,7 +252,7 @@ public final class Broker implements StateMachine, RequestHandler {
             keyUsage,
             new LoadService(context, queues, diskUsage),
             consumers,
-            new InspectionService(context, queues, timers, transactions, consumers),
+            new InspectionService(context, queues, timers, transactions, consumers, ownership),
             subscriptionMover,
             migration,
             history,

@@ -7,6 +7,7 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.queue.LogTimeSearch;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.shard.ShardOwnership;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.HeldMessageScan;
 import io.pomelo.broker.transaction.TransactionService;
@@ -49,6 +50,7 @@ public final class InspectionService implements BrokerComponent {
   private final TransactionService transactions;
   private final ConsumerService consumers;
   private final LogTimeSearch timeSearch;
+  private final SearchLayoutCheck layoutCheck;
   private final Deque<PendingCount> pendingCounts = new ArrayDeque<>();
   private int activeRequestCount;
 
@@ -57,13 +59,15 @@ public final class InspectionService implements BrokerComponent {
       QueueTable queues,
       TimerService timers,
       TransactionService transactions,
-      ConsumerService consumers) {
+      ConsumerService consumers,
+      ShardOwnership ownership) {
     this.context = context;
     this.queues = queues;
     this.timers = timers;
     this.transactions = transactions;
     this.consumers = consumers;
     timeSearch = new LogTimeSearch(queues.getTimeline(), context.recordReader());
+    layoutCheck = new SearchLayoutCheck(context.groupId(), queues, ownership);
     Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerLeaderHandler(FrameType.FIND_MESSAGES, this::decodeSearch, this::handleFind);
     dispatcher.registerLeaderHandler(
@@ -91,7 +95,8 @@ public final class InspectionService implements BrokerComponent {
   private void handleFind(Request request, FindMessagesRequest find) {
     admitRequest();
     ResultPage page =
-        new ResultPage(request, find, context, queues, consumers, () -> activeRequestCount--);
+        new ResultPage(
+            request, find, context, queues, consumers, layoutCheck, () -> activeRequestCount--);
     switch (find.source()) {
       case TRANSACTIONS -> searchTransactions(find, page);
       case TIMERS -> searchTimers(find, page);
@@ -169,7 +174,8 @@ public final class InspectionService implements BrokerComponent {
 
   private void handleLocate(Request request, LocateMessageRequest locate) {
     admitRequest();
-    new MessageLookup(context, queues, transactions, request, locate, () -> activeRequestCount--)
+    new MessageLookup(
+            context, queues, transactions, layoutCheck, request, locate, () -> activeRequestCount--)
         .startLookup();
   }
 

@@ -36,23 +36,27 @@ final class MessageLookup {
   private final QueueTable queues;
   private final QueueIndexStore indexStore;
   private final TransactionService transactions;
+  private final SearchLayoutCheck layoutCheck;
   private final Request request;
   private final LocateMessageRequest locate;
   private final Runnable completionListener;
   private final Deque<Long> positions = new ArrayDeque<>();
   private boolean hasListedCopies;
+  private boolean hasFoundDepartedRecord;
   private String reason = "the id is wrong, or the message has expired";
 
   MessageLookup(
       BrokerContext context,
       QueueTable queues,
       TransactionService transactions,
+      SearchLayoutCheck layoutCheck,
       Request request,
       LocateMessageRequest locate,
       Runnable completionListener) {
     this.context = context;
     this.queues = queues;
     this.transactions = transactions;
+    this.layoutCheck = layoutCheck;
     this.request = request;
     this.locate = locate;
     this.completionListener = completionListener;
@@ -87,7 +91,12 @@ final class MessageLookup {
 
   private void listCopies() {
     if (hasListedCopies || !followsMoves()) {
-      sendError(ErrorCode.MESSAGE_NOT_FOUND, reason);
+      if (hasFoundDepartedRecord && layoutCheck.hasUnpublishedHandover()) {
+        sendError(
+            ErrorCode.QUEUE_SEALED, "the controller has not yet published a move of this group");
+      } else {
+        sendError(ErrorCode.MESSAGE_NOT_FOUND, reason);
+      }
       return;
     }
     hasListedCopies = true;
@@ -156,6 +165,12 @@ final class MessageLookup {
       }
       reason = "the id is wrong, or its topic was deleted";
       if (isPlausible && followsMoves()) {
+        if (layoutCheck.isBeingActivated(queueId)) {
+          sendError(
+              ErrorCode.QUEUE_SEALED, "the message's shard is being handed over to this group");
+          return;
+        }
+        hasFoundDepartedRecord = true;
         queues.getMoves().getGivenUpQueues().listQueues().stream()
             .filter(queue -> queue.mayHaveRecord(namedQueueId, position))
             .forEach(givenUpQueues::add);

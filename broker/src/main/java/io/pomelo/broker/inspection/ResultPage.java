@@ -44,6 +44,7 @@ final class ResultPage {
   private final RecordIds recordIds;
   private final QueueTable queues;
   private final ConsumerService consumers;
+  private final SearchLayoutCheck layoutCheck;
   private final Runnable completionListener;
   private final List<SearchCandidate> candidates = new ArrayList<>();
 
@@ -62,7 +63,9 @@ final class ResultPage {
       BrokerContext context,
       QueueTable queues,
       ConsumerService consumers,
+      SearchLayoutCheck layoutCheck,
       Runnable completionListener) {
+    this.layoutCheck = layoutCheck;
     this.request = request;
     this.find = find;
     this.queues = queues;
@@ -170,7 +173,11 @@ final class ResultPage {
 
   private void sendResponse(Page<FoundMessage> page) {
     completionListener.run();
-    request.sendResponse(page);
+    request.runOrRefuse(
+        () -> {
+          layoutCheck.checkLayout(find);
+          request.sendResponse(page);
+        });
   }
 
   private Page<FoundMessage> selectMessages(ByteBuf records, @Nullable Cursor next) {

@@ -98,6 +98,32 @@ public final class MessageCounter {
     return (long) Math.ceil(count);
   }
 
+  /**
+   * Returns the first offset of {@code range} that may hold a message, or its end. Where that is
+   * not cached, it starts a load, after which a later call returns more.
+   */
+  public long skipAbsentOffsets(int queueId, OffsetRange range) {
+    long sparseEnd = Math.min(range.endOffset(), indexStore.getLayout(queueId).denseStartOffset());
+    long offset = range.startOffset();
+    while (offset < sparseEnd) {
+      ChunkKey key = createKey(queueId, offset);
+      if (!chunks.containsKey(key) && waitingLoads.isEmpty()) {
+        loadRanges(queueId, List.of(new OffsetRange(offset, offset + 1)), () -> {});
+      }
+      BitSet chunk = chunks.get(key);
+      if (chunk == null) {
+        return offset;
+      }
+      long chunkStart = key.number() * CHUNK_OFFSETS;
+      int index = chunk.nextSetBit((int) (offset - chunkStart));
+      if (index >= 0) {
+        return Math.min(sparseEnd, chunkStart + index);
+      }
+      offset = Math.min(sparseEnd, chunkStart + CHUNK_OFFSETS);
+    }
+    return offset;
+  }
+
   private ChunkKey createKey(int queueId, long offset) {
     QueueLayout layout = indexStore.getLayout(queueId);
     return new ChunkKey(

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,6 +152,14 @@ public final class LeaderChannel {
   /** Repeats an idempotent {@code call} until it succeeds, fails permanently or times out. */
   public <T> void sendWithRetries(Call<T> call, Duration timeout, Callback<T> callback) {
     new RetryingRequest<>(runtime, this, call, timeout, callback).sendAttempt();
+  }
+
+  /** Like {@link #sendWithRetries}, but fails with GROUP_NOT_FOUND once {@code isGroupRemoved}. */
+  public <T> void sendUntilRemoved(
+      Call<T> call, Duration timeout, BooleanSupplier isGroupRemoved, Callback<T> callback) {
+    RetryingRequest<T> request = new RetryingRequest<>(runtime, this, call, timeout, callback);
+    request.setRemovalCondition(isGroupRemoved);
+    request.sendAttempt();
   }
 
   /**

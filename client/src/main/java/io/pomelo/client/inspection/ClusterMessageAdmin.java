@@ -36,9 +36,12 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Translates searches by name, key and id into searches of the broker groups' sources. */
 public final class ClusterMessageAdmin implements MessageAdmin {
+  private static final int MAX_LOOKUP_ATTEMPTS = 16;
+
   private final LeaderRequests requests;
   private final String consumerGroup;
 
@@ -65,7 +68,27 @@ public final class ClusterMessageAdmin implements MessageAdmin {
   public CompletableFuture<MessageDetails> getMessageAsync(String messageId) {
     return requests
         .loadView()
-        .thenCompose(view -> readMessage(view, messageId, Limits.MAX_BODY_BYTES));
+        .thenCompose(view -> readMovingMessage(view, messageId, MAX_LOOKUP_ATTEMPTS));
+  }
+
+  /** A split or a move can take the message from each queue just before that is searched. */
+  private CompletableFuture<MessageDetails> readMovingMessage(
+      MetadataLookup view, String messageId, int attemptCount) {
+    ClusterMetadata metadata = view.getMetadata();
+    return readMessage(view, messageId, Limits.MAX_BODY_BYTES)
+        .exceptionallyCompose(
+            failure ->
+                metadata.getShards().isEnabled()
+                        && attemptCount > 1
+                        && LeaderRequests.hasErrorCode(failure, ErrorCode.MESSAGE_NOT_FOUND)
+                    ? requests
+                        .loadView()
+                        .thenCompose(
+                            current ->
+                                current.getMetadata().getVersion() == metadata.getVersion()
+                                    ? CompletableFuture.failedFuture(failure)
+                                    : readMovingMessage(current, messageId, attemptCount - 1))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Like {@link #getMessageAsync(String)}, but it does not wait for the controller's metadata. */
@@ -139,20 +162,32 @@ public final class ClusterMessageAdmin implements MessageAdmin {
     return requests
         .loadView(topicName)
         .thenCompose(
-            view -> {
-              TopicMetadata topic = view.getMetadata().getTopic(topicName);
-              QueueMetadata queue = MetadataLookup.getQueueByIndex(topic.listQueues(), queueIndex);
-              return requests
-                  .describeQueues(queue.groupId(), topic, "")
-                  .thenApply(
-                      queues ->
-                          queues.stream()
-                              .filter(other -> other.queueId() == queue.queueId())
-                              .findFirst()
-                              .orElseThrow())
-                  .thenCompose(
-                      description -> searchOffset(view, queue.groupId(), description, timeMs));
-            });
+            loaded ->
+                requests.readInLayout(
+                    loaded, view -> findOffset(view, topicName, queueIndex, timeMs)));
+  }
+
+  private CompletableFuture<Long> findOffset(
+      MetadataLookup view, String topicName, int queueIndex, long timeMs) {
+    TopicMetadata topic = view.getMetadata().getTopic(topicName);
+    QueueMetadata queue = MetadataLookup.getQueueByIndex(topic.listQueues(), queueIndex);
+    return requests
+        .describeQueues(queue.groupId(), topic, "")
+        .thenApply(
+            queues ->
+                queues.stream()
+                    .filter(other -> other.queueId() == queue.queueId())
+                    .findFirst()
+                    .orElseThrow(
+                        () ->
+                            new PomeloException(
+                                ErrorCode.QUEUE_SEALED,
+                                "queue "
+                                    + queueIndex
+                                    + " of topic '"
+                                    + topicName
+                                    + "' is being moved")))
+        .thenCompose(description -> searchOffset(view, queue.groupId(), description, timeMs));
   }
 
   /** {@code queue} is described before the search, so no later message is below its end offset. */
@@ -181,7 +216,10 @@ public final class ClusterMessageAdmin implements MessageAdmin {
     if (!id.isOfCluster(view.getMetadata())) {
       throw MessageLookup.newNotFoundException(id, "the id belongs to another cluster");
     }
-    return new MessageLookup(requests, view, id, consumerGroup, maxBodyBytes).findMessage();
+    return requests.readInLayout(
+        view,
+        current ->
+            new MessageLookup(requests, current, id, consumerGroup, maxBodyBytes).findMessage());
   }
 
   MessageSearch createSearch(
@@ -198,7 +236,10 @@ public final class ClusterMessageAdmin implements MessageAdmin {
         requests,
         () ->
             (query.topic().isEmpty() ? requests.loadView() : requests.loadView(query.topic()))
-                .thenCompose(view -> createReaders(view, query, sources, requestEditor)),
+                .thenCompose(
+                    loaded ->
+                        requests.readInLayout(
+                            loaded, view -> createReaders(view, query, sources, requestEditor))),
         condition.and(
             message -> query.key().isEmpty() || KeysProperty.hasKey(message, query.key())));
   }
@@ -276,7 +317,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
       MessageFilter filter,
       int maxBodyBytes,
       UnaryOperator<FindMessagesRequest> requestEditor) {
-    return selectQueues(view, topic, filter.keyHash())
+    return selectQueues(topic, filter.keyHash())
         .thenApply(
             queues ->
                 queues.stream()
@@ -296,8 +337,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
   /**
    * Returns the queues whose hash range contains the key or, without a key, all that are not empty.
    */
-  private CompletableFuture<List<QueueMetadata>> selectQueues(
-      MetadataLookup view, TopicMetadata topic, long keyHash) {
+  private CompletableFuture<List<QueueMetadata>> selectQueues(TopicMetadata topic, long keyHash) {
     if (keyHash != KeyHash.NO_KEY) {
       return CompletableFuture.completedFuture(
           topic.listQueues().stream()
@@ -310,12 +350,17 @@ public final class ClusterMessageAdmin implements MessageAdmin {
             requests
                 .describeQueues(groupId, topic, "")
                 .thenApply(
-                    queues ->
-                        queues.stream()
-                            .filter(queue -> queue.startOffset() < queue.endOffset())
-                            .flatMap(queue -> view.findQueue(groupId, queue.queueId()).stream())
-                            .map(MetadataLookup.TopicQueue::queue)
-                            .toList()));
+                    queues -> {
+                      // A queue that the response lacks has moved, which its reader will find.
+                      Set<Integer> emptyQueueIds =
+                          queues.stream()
+                              .filter(queue -> queue.startOffset() >= queue.endOffset())
+                              .map(QueueDescription::queueId)
+                              .collect(Collectors.toSet());
+                      return topic.listQueues(groupId).stream()
+                          .filter(queue -> !emptyQueueIds.contains(queue.queueId()))
+                          .toList();
+                    }));
   }
 
   private SourceReader createReader(

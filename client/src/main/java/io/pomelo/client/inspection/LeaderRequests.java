@@ -123,6 +123,36 @@ public final class LeaderRequests {
                 : CompletableFuture.failedFuture(failure));
   }
 
+  /** Returns whether a split, a move or the removal of a group has overtaken a request. */
+  static boolean isLayoutChange(Throwable failure) {
+    return hasErrorCode(failure, ErrorCode.QUEUE_SEALED)
+        || hasErrorCode(failure, ErrorCode.GROUP_NOT_FOUND);
+  }
+
+  /** Runs a read on {@code view}, and again on a newer one while the layout changes under it. */
+  <T> CompletableFuture<T> readInLayout(
+      MetadataLookup view, Function<MetadataLookup, CompletableFuture<T>> read) {
+    return readInLayout(view, read, MAX_LAYOUT_POLLS);
+  }
+
+  private <T> CompletableFuture<T> readInLayout(
+      MetadataLookup view,
+      Function<MetadataLookup, CompletableFuture<T>> read,
+      int remainingPollCount) {
+    return read.apply(view)
+        .exceptionallyCompose(
+            failure ->
+                remainingPollCount > 0 && isLayoutChange(failure)
+                    ? reloadView()
+                        .thenCompose(current -> readInLayout(current, read, remainingPollCount - 1))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Loads a view after the time that the controller usually needs to publish a handover. */
+  CompletableFuture<MetadataLookup> reloadView() {
+    return supplyAfter(LAYOUT_POLL_INTERVAL, runtime -> true).thenCompose(elapsed -> loadView());
+  }
+
   private CompletableFuture<TopicMetadata> awaitNewQueues(
       TopicMetadata topic, Throwable refusal, int remainingPollCount) {
     return loadView()
@@ -145,7 +175,13 @@ public final class LeaderRequests {
         callback ->
             cluster
                 .getGroupLeader(groupId)
-                .sendWithRetries(call, cluster.getRequestTimeout(), callback));
+                .sendUntilRemoved(
+                    call, cluster.getRequestTimeout(), () -> isRemoved(groupId), callback));
+  }
+
+  private boolean isRemoved(int groupId) {
+    ClusterMetadata metadata = cluster.getMetadataCache().getMetadata();
+    return metadata.getShards().isEnabled() && metadata.getTopology().findGroup(groupId) == null;
   }
 
   /** Sends a change of {@code subscription}, none of whose attempts can follow a later change. */

@@ -14,12 +14,15 @@ import io.pomelo.protocol.inspection.LocateMessageRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.MessageLocation;
 import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.Shard;
+import io.pomelo.protocol.metadata.ShardTable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +56,20 @@ final class MessageLookup {
     if (view.getMetadata().getTopology().findGroup(id.groupId()) != null) {
       groupIds.add(id.groupId());
     }
-    groupIds.addAll(view.getMetadata().getShards().listLaterOwners(id.groupId()));
+    // An intermediate owner keeps the history until the next has copied it.
+    ShardTable shards = view.getMetadata().getShards();
+    Stream.concat(
+            shards.shards().stream()
+                .map(Shard::formerGroupIds)
+                .filter(ids -> ids.contains(id.groupId()))
+                .flatMap(List::stream),
+            shards.listLaterOwners(id.groupId()).stream())
+        .filter(
+            groupId ->
+                groupId != id.groupId()
+                    && view.getMetadata().getTopology().findGroup(groupId) != null)
+        .distinct()
+        .forEach(groupIds::add);
     reason = groupIds.isEmpty() ? "the id belongs to another cluster" : null;
   }
 

@@ -34,6 +34,11 @@ public final class PageReader<T extends Encodable> {
                 type, requestFactory.apply(start), response -> Page.decode(response, itemDecoder));
   }
 
+  /** Returns the start of the next page, which must exist. */
+  Cursor getCursor() {
+    return Objects.requireNonNull(cursor);
+  }
+
   public boolean hasMorePages() {
     return cursor != null;
   }

@@ -4,12 +4,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.producer.StoredMessage;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.FindMessagesRequest.Source;
 import io.pomelo.protocol.inspection.FoundMessage;
 import io.pomelo.protocol.inspection.MessageFilter;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +29,8 @@ import java.util.concurrent.CompletableFuture;
 final class SourceReader {
   private static final int MAX_PAGE_SIZE = 1024;
 
+  private final LeaderRequests requests;
+  private final FindMessagesRequest template;
   private final MetadataLookup view;
   private final int groupId;
   private final Source source;
@@ -34,18 +41,82 @@ final class SourceReader {
   /** Ignores the page size of {@code template}. */
   SourceReader(
       LeaderRequests requests, MetadataLookup view, int groupId, FindMessagesRequest template) {
+    this.requests = requests;
+    this.template = template.withQueue(template.queueId(), selectVersion(view, groupId, template));
     this.view = view;
     this.groupId = groupId;
     source = template.source();
     pages =
         new PageReader<>(
-            requests,
-            groupId,
-            FrameType.FIND_MESSAGES,
-            cursor ->
-                template.withPage(
-                    cursor.equals(Cursor.START) ? template.cursor() : cursor, pageSize),
-            FoundMessage::decode);
+            requests, groupId, FrameType.FIND_MESSAGES, this::createRequest, FoundMessage::decode);
+  }
+
+  /** A lookup by id needs newer metadata only to name a queue that {@code view} lacks. */
+  private static long selectVersion(MetadataLookup view, int groupId, FindMessagesRequest find) {
+    Optional<MetadataLookup.TopicQueue> queue =
+        find.source() == Source.QUEUE ? view.findQueue(groupId, find.queueId()) : Optional.empty();
+    if (find.filter().position() != MessageFilter.ANY
+        && (find.source() != Source.QUEUE || queue.isPresent())) {
+      return FindMessagesRequest.ANY_VERSION;
+    }
+    return queue
+        .map(known -> known.topic().layoutVersion())
+        .orElse(view.getMetadata().getVersion());
+  }
+
+  private FindMessagesRequest createRequest(Cursor cursor) {
+    return template.withPage(cursor.equals(Cursor.START) ? template.cursor() : cursor, pageSize);
+  }
+
+  /**
+   * Returns the readers that continue this one's queue in {@code current}. Offsets survive splits
+   * and moves, and no page was read after either.
+   */
+  List<SourceReader> continueQueue(MetadataLookup current) {
+    MetadataLookup.TopicQueue old = view.findQueue(groupId, template.queueId()).orElseThrow();
+    TopicMetadata topic = current.findTopic(old.topic().topicId());
+    if (topic == null) {
+      return List.of();
+    }
+    QueueMetadata oldQueue = old.queue();
+    List<QueueMetadata> successors =
+        topic.listQueues().stream()
+            .filter(
+                queue ->
+                    oldQueue.isSealed()
+                        ? queue.index() == oldQueue.index()
+                        : !queue.isSealed()
+                            && queue.hashRange().findOverlap(oldQueue.hashRange()) != null)
+            .toList();
+    if (!old.topic().sealedRanges().equals(topic.sealedRanges())) {
+      throw new PomeloException(
+          ErrorCode.QUEUE_SEALED,
+          "the sealed queues of topic '"
+              + topic.name()
+              + "' have changed during the search; repeat it");
+    }
+    FindMessagesRequest next = createRequest(pages.getCursor());
+    return successors.stream()
+        .map(
+            queue ->
+                new SourceReader(
+                    requests,
+                    current,
+                    queue.groupId(),
+                    next.withQueue(queue.queueId(), FindMessagesRequest.ANY_VERSION)))
+        .toList();
+  }
+
+  /** Returns a reader of this one's timers or held messages for each group of {@code current}. */
+  List<SourceReader> restartSource(MetadataLookup current, Cursor start) {
+
+    return current.listAllGroupIds().stream()
+        .map(id -> new SourceReader(requests, current, id, template.withPage(start, 0)))
+        .toList();
+  }
+
+  boolean scansAllKeys() {
+    return template.filter().keyHash() == KeyHash.NO_KEY;
   }
 
   int getGroupId() {

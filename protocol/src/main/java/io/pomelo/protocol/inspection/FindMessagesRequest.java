@@ -20,6 +20,9 @@ import java.util.List;
  *     FoundMessage#MAX_DELIVERIES}, or empty. An older broker ignores this
  * @param recordSizes the sizes of the matching records in bytes, or empty for any size. An older
  *     broker ignores this
+ * @param metadataVersion the version from which the sender has selected its sources. The broker
+ *     fails with QUEUE_SEALED if a later split or move may have taken results elsewhere. An older
+ *     broker ignores this
  */
 public record FindMessagesRequest(
     Source source,
@@ -31,8 +34,12 @@ public record FindMessagesRequest(
     boolean includesLateMessages,
     boolean omitsCancelledTimers,
     String consumerGroup,
-    List<Integer> recordSizes)
+    List<Integer> recordSizes,
+    long metadataVersion)
     implements Encodable {
+  /** The {@code metadataVersion} that disables the check. */
+  public static final long ANY_VERSION = 0;
+
   private static final int MAX_RECORD_SIZES = 8;
 
   /** Where a message is referenced. It moves through the sources in this order only. */
@@ -62,7 +69,8 @@ public record FindMessagesRequest(
         /* includesLateMessages= */ false,
         /* omitsCancelledTimers= */ false,
         "",
-        List.of());
+        List.of(),
+        ANY_VERSION);
   }
 
   /** Asks for the first message that a consumer must read to miss none since {@code timeMs}. */
@@ -78,7 +86,8 @@ public record FindMessagesRequest(
         /* includesLateMessages= */ true,
         /* omitsCancelledTimers= */ false,
         "",
-        List.of());
+        List.of(),
+        ANY_VERSION);
   }
 
   /** Returns this search for another page. */
@@ -93,7 +102,8 @@ public record FindMessagesRequest(
         includesLateMessages,
         omitsCancelledTimers,
         consumerGroup,
-        recordSizes);
+        recordSizes,
+        metadataVersion);
   }
 
   public FindMessagesRequest withoutCancelledTimers() {
@@ -107,7 +117,8 @@ public record FindMessagesRequest(
         includesLateMessages,
         /* omitsCancelledTimers= */ true,
         consumerGroup,
-        recordSizes);
+        recordSizes,
+        metadataVersion);
   }
 
   public FindMessagesRequest withFilter(MessageFilter newFilter) {
@@ -121,7 +132,8 @@ public record FindMessagesRequest(
         includesLateMessages,
         omitsCancelledTimers,
         consumerGroup,
-        recordSizes);
+        recordSizes,
+        metadataVersion);
   }
 
   public FindMessagesRequest withConsumerGroup(String newGroup) {
@@ -135,7 +147,24 @@ public record FindMessagesRequest(
         includesLateMessages,
         omitsCancelledTimers,
         newGroup,
-        recordSizes);
+        recordSizes,
+        metadataVersion);
+  }
+
+  /** Returns this search for a queue of the layout at {@code version}. */
+  public FindMessagesRequest withQueue(int newQueueId, long version) {
+    return new FindMessagesRequest(
+        source,
+        newQueueId,
+        filter,
+        cursor,
+        maxCount,
+        maxBodyBytes,
+        includesLateMessages,
+        omitsCancelledTimers,
+        consumerGroup,
+        recordSizes,
+        version);
   }
 
   /** Checks the fields that a reference has, so that no other record must be read. */
@@ -157,9 +186,8 @@ public record FindMessagesRequest(
         buffer.isReadable() && buffer.readBoolean(),
         buffer.isReadable() && buffer.readBoolean(),
         buffer.isReadable() ? Wire.readString(buffer) : "",
-        buffer.isReadable()
-            ? Wire.readList(buffer, MAX_RECORD_SIZES, Wire::readVarInt)
-            : List.of());
+        buffer.isReadable() ? Wire.readList(buffer, MAX_RECORD_SIZES, Wire::readVarInt) : List.of(),
+        buffer.isReadable() ? buffer.readLong() : ANY_VERSION);
   }
 
   @Override
@@ -173,5 +201,6 @@ public record FindMessagesRequest(
     target.writeBoolean(includesLateMessages).writeBoolean(omitsCancelledTimers);
     Wire.writeString(target, consumerGroup);
     Wire.writeList(target, recordSizes, Wire::writeVarInt);
+    target.writeLong(metadataVersion);
   }
 }
