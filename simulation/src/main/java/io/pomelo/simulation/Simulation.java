@@ -25,6 +25,7 @@ import io.pomelo.simulation.workload.ClientMachine;
 import io.pomelo.simulation.workload.SimulatedWorkload;
 import io.pomelo.simulation.workload.WorkloadSettings;
 import java.io.PrintWriter;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -38,6 +39,8 @@ public final class Simulation {
   private static final double RESTORE_SHARE = 0.2;
   private static final double SELF_ASSIGNMENT_SHARE = 0.25;
   private static final double ADMINISTRATION_SHARE = 0.4;
+  private static final double SLOW_HANDLER_SHARE = 0.2;
+  private static final double SLOW_HANDLER_SHARE_WITH_GROWTH = 0.6;
 
   /**
    * Of the runs with one broker group. All others have stock clients, whose retries change groups.
@@ -123,6 +126,11 @@ public final class Simulation {
             StockSettings.createDefault(/* isTracked= */ !isUpgrade),
             simulation.workload::isSending);
       }
+      if (kernel
+          .getRandom()
+          .nextBoolean(hasGrowth ? SLOW_HANDLER_SHARE_WITH_GROWTH : SLOW_HANDLER_SHARE)) {
+        simulation.workload.delayHandlerCalls(FAULT_PHASE_NANOS);
+      }
       simulation.disks.scheduleChecks(FAULT_PHASE_NANOS);
       if (hasGrowth) {
         simulation.startGrowth();
@@ -144,13 +152,16 @@ public final class Simulation {
                   + PendingWork.describeCluster(simulation.cluster)
                   + (hasGrowth ? "\n  " + simulation.operator : ""));
     }
-    return new SeedResult(
-        seed,
-        hasGrowth,
-        kernel.getTrace().getHash(),
-        kernel.getTimeNanos(),
-        kernel.getTrace().getCounts(),
-        failure);
+    SeedResult result =
+        new SeedResult(
+            seed,
+            hasGrowth,
+            kernel.getTrace().getHash(),
+            kernel.getTimeNanos(),
+            new LinkedHashMap<>(kernel.getTrace().getCounts()),
+            failure);
+    kernel.getBlockingThreads().close();
+    return result;
   }
 
   private static <T> T drawSettings(Kernel kernel, Function<SeededRandom, T> generator) {
@@ -233,7 +244,8 @@ public final class Simulation {
 
   /** Continues a finished run with restores of the whole cluster from one backup. */
   public void runRestores() {
-    new ClusterRestores(kernel, cluster, this::stopNodes).runRestores(restartNodes);
+    new ClusterRestores(kernel, cluster, this::stopNodes, /* hasGrowth= */ operator != null)
+        .runRestores(restartNodes);
   }
 
   /** The load continues, since recovery must not depend on an idle cluster. */
@@ -271,7 +283,6 @@ public final class Simulation {
                 && cluster.isIdle()
                 && cluster.allBrokersMatch(broker -> PendingWork.listItems(broker).isEmpty()));
     if (operator != null) {
-
       runUntil("all moves and removals are complete", operator::isSettled);
     }
     // The checker does not miss a timer that could still be on time.

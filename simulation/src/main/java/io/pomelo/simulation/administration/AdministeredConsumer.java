@@ -5,6 +5,7 @@ import io.pomelo.client.ReceivedMessage;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.workload.HandlerCalls;
 import io.pomelo.simulation.workload.SimulatedClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,13 +14,16 @@ import org.jspecify.annotations.Nullable;
 /** The only member of an ordered consumer group that has its topic's name. */
 final class AdministeredConsumer {
   private final MessageHistory history;
+  private final HandlerCalls calls;
   private final SimulatedClient process;
   private final String topic;
   private final ConsumerBuilder builder;
   private @Nullable ReceivedMessage failingMessage;
   private boolean hasStarted;
 
-  AdministeredConsumer(MessageHistory history, SimulatedClient process, String topic) {
+  AdministeredConsumer(
+      MessageHistory history, HandlerCalls calls, SimulatedClient process, String topic) {
+    this.calls = calls;
     this.history = history;
     this.process = process;
     this.topic = topic;
@@ -29,6 +33,7 @@ final class AdministeredConsumer {
             .newConsumer(topic)
             .topics(topic)
             .ordered()
+            .executor(calls.createExecutor(process))
             .retryBackoff(Duration.ofMillis(10), Duration.ofMillis(300));
   }
 
@@ -73,5 +78,9 @@ final class AdministeredConsumer {
       throw new IOException("injected handler failure");
     }
     history.recordDelivery(entry);
+    // A topic that is created again has other keys.
+    if (topic.equals(MessageHistory.DURABLE_TOPIC)) {
+      calls.runCall(process, topic, message);
+    }
   }
 }

@@ -45,7 +45,8 @@ public final class AdministeredWorkload {
   private AdministeredConsumer startConsumer(
       SimulatedWorkload workload, SimulatedClient adminProcess, String topic, int queueCount) {
     SimulatedClient process = workload.startProcess(topic);
-    AdministeredConsumer consumer = new AdministeredConsumer(history, process, topic);
+    AdministeredConsumer consumer =
+        new AdministeredConsumer(history, workload.getHandlerCalls(), process, topic);
     adminProcess.handleResult(
         adminProcess
             .getClient()

@@ -1,13 +1,20 @@
 package io.pomelo.simulation.fault;
 
+import io.netty.buffer.ByteBuf;
 import io.pomelo.bench.checker.Outage;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.ShardMove;
+import io.pomelo.protocol.move.ReadShardRequest;
 import io.pomelo.simulation.cluster.ClusterObserver;
 import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.cluster.ReplicaGroup;
 import io.pomelo.simulation.cluster.SimulatedCluster;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.workload.SimulatedWorkload;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +29,10 @@ public final class FaultScheduler implements ClusterObserver {
 
   /** Covers the lease of a crashed consumer. */
   private static final long CONSUMER_RECOVERY_NANOS = 5 * Kernel.SECOND;
+
+  // Of the requests between the groups of a move, those that a fault on a participant follows.
+  private static final double HANDOVER_FAULT_SHARE = 0.3;
+  private static final double COPY_FAULT_SHARE = 0.02;
 
   private final Kernel kernel;
   private final SimulatedCluster cluster;
@@ -100,6 +111,38 @@ public final class FaultScheduler implements ClusterObserver {
           kernel.getRandom().nextLogUniform(100 * Kernel.MICROSECOND, 50 * Kernel.MILLISECOND),
           () -> injectRandomFault(target));
     }
+  }
+
+  /** The steps of a move take milliseconds, which a fault at a random time would rarely hit. */
+  @Override
+  public void onRequest(Machine machine, FrameType type, ByteBuf body) {
+    boolean isHandover =
+        type == FrameType.DECIDE_MOVE
+            || (type == FrameType.READ_SHARD
+                && ReadShardRequest.decode(body.duplicate()).mayFreeze());
+    if (currentSettings == null
+        || machine.findReplicas().isEmpty()
+        || !(isHandover || type == FrameType.READ_SHARD || type == FrameType.READ_HISTORY_MESSAGES)
+        || !kernel.getRandom().nextBoolean(isHandover ? HANDOVER_FAULT_SHARE : COPY_FAULT_SHARE)) {
+      return;
+    }
+    List<ReplicaGroup> participants = new ArrayList<>(List.of(cluster.getControllerGroup()));
+    for (ShardMove move :
+        machine
+            .findReplicas()
+            .orElseThrow()
+            .getBrokerReplica()
+            .getStateMachine()
+            .getMetadata()
+            .getShards()
+            .moves()) {
+      participants.add(cluster.getBrokerGroups().get(move.sourceGroupId()));
+      participants.add(cluster.getBrokerGroups().get(move.targetGroupId()));
+    }
+    Machine target = kernel.getRandom().chooseElement(participants).findLeader().orElse(machine);
+    kernel.scheduleEvent(
+        kernel.getRandom().nextLogUniform(100 * Kernel.MICROSECOND, 50 * Kernel.MILLISECOND),
+        () -> injectRandomFault(target));
   }
 
   private void injectRandomFault(@Nullable Machine target) {

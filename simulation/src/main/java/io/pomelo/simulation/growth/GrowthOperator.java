@@ -100,7 +100,7 @@ public final class GrowthOperator implements ClusterObserver {
     if (type != FrameType.SYNCHRONIZE_GROUP) {
       return;
     }
-    GroupReport report = SynchronizeGroupRequest.decode(body).report();
+    GroupReport report = SynchronizeGroupRequest.decode(body.duplicate()).report();
     countIf(report.givenUpQueueCount() > 0, GrowthEvent.HISTORY_LEFT_IN_SOURCE);
     for (MoveReport move : report.moves()) {
       countIf(move.stage() == MoveReport.Stage.HANDED_OVER, GrowthEvent.MOVE_HANDED_OVER);
@@ -159,7 +159,7 @@ public final class GrowthOperator implements ClusterObserver {
   }
 
   private void splitTopic(SimulatedClient process, GrowthAdmin growth, ClusterMetadata metadata) {
-    boolean mayBeUnchecked = random.nextBoolean(0.2);
+    boolean mayBeUnchecked = random.nextBoolean(0.4);
     List<TopicMetadata> topics =
         metadata.listTopics().stream()
             .filter(

@@ -31,6 +31,7 @@ public final class Kernel {
   }
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final BlockingThreads blockingThreads = new BlockingThreads();
   private final SeededRandom random;
   private final Trace trace;
   private long timeNanos;
@@ -47,6 +48,10 @@ public final class Kernel {
 
   public SeededRandom getRandom() {
     return random;
+  }
+
+  public BlockingThreads getBlockingThreads() {
+    return blockingThreads;
   }
 
   public Trace getTrace() {

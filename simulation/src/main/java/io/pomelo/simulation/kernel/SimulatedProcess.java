@@ -95,6 +95,10 @@ public final class SimulatedProcess {
       deferredTasks.add(task);
       return;
     }
+    runAsCurrent(task);
+  }
+
+  void runAsCurrent(Runnable task) {
     CURRENT.set(this);
     try {
       task.run();

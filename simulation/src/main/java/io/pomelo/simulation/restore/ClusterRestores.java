@@ -1,8 +1,10 @@
 package io.pomelo.simulation.restore;
 
+import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.simulation.cluster.Disk;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.SimulatedCluster;
+import io.pomelo.simulation.growth.GrowthEvent;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.kernel.SeededRandom;
@@ -21,9 +23,12 @@ public final class ClusterRestores {
   private final SeededRandom random;
   private final SimulatedCluster cluster;
   private final Supplier<Runnable> stopNodes;
+  private final boolean hasGrowth;
 
   /** {@code stopNodes} stops all nodes gracefully, and returns the action that starts them. */
-  public ClusterRestores(Kernel kernel, SimulatedCluster cluster, Supplier<Runnable> stopNodes) {
+  public ClusterRestores(
+      Kernel kernel, SimulatedCluster cluster, Supplier<Runnable> stopNodes, boolean hasGrowth) {
+    this.hasGrowth = hasGrowth;
     this.kernel = kernel;
     this.random = kernel.getRandom();
     this.cluster = cluster;
@@ -34,6 +39,9 @@ public final class ClusterRestores {
   public void runRestores(Runnable firstStart) {
     startHistory(firstStart);
     SurvivingClient client = new SurvivingClient(kernel, cluster);
+    if (hasGrowth) {
+      startGrowth(client);
+    }
     Runnable start = stopNodes.get();
     List<Machine> machines = cluster.listMachinesInService();
     List<Disk.Image> backup =
@@ -41,6 +49,9 @@ public final class ClusterRestores {
 
     for (int remaining = random.nextInt(2, 5); remaining > 0; remaining--) {
       startHistory(start);
+      if (hasGrowth && random.nextBoolean()) {
+        client.splitTopic();
+      }
       client.useHistory();
       // The witness files are written once a second.
       kernel.runFor(2 * Kernel.SECOND);
@@ -59,6 +70,29 @@ public final class ClusterRestores {
         }
       }
     }
+  }
+
+  /** Ends at a random step of a move, which each history continues or repeats. */
+  private void startGrowth(SurvivingClient client) {
+    client.splitTopic();
+    List<GroupMetadata> groups = cluster.getTopology().groups();
+    if (groups.size() == 1) {
+      return;
+    }
+    int groupId = random.chooseElement(groups).groupId();
+    client.startMoves(groupId);
+    for (long endNanos = kernel.getTimeNanos() + 5 * Kernel.SECOND;
+        !hasMove() && kernel.getTimeNanos() < endNanos; ) {
+      kernel.runFor(Kernel.MILLISECOND);
+    }
+    kernel.runFor(random.nextLogUniform(Kernel.MILLISECOND, 500 * Kernel.MILLISECOND));
+    if (hasMove()) {
+      kernel.getTrace().countEvent(GrowthEvent.BACKUP_DURING_MOVE);
+    }
+  }
+
+  private boolean hasMove() {
+    return !cluster.allBrokersMatch(broker -> broker.getMetadata().getShards().moves().isEmpty());
   }
 
   /** One clock may be wrong during the first elections. */

@@ -1,8 +1,12 @@
 package io.pomelo.simulation.restore;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.CancelResult;
+import io.pomelo.client.Consumer;
 import io.pomelo.client.Message;
+import io.pomelo.client.MessageHandler;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.SendResult;
@@ -11,7 +15,10 @@ import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.simulation.cluster.SimulatedCluster;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.workload.ClientMachine;
@@ -31,6 +38,11 @@ import org.jspecify.annotations.Nullable;
 /** An application that sends and consumes in each history of a cluster, and checks the ids. */
 final class SurvivingClient {
   private static final String TOPIC = "restored";
+  private static final String IDLE_GROUP = "idle";
+
+  /** Enough for a rebalance to follow the traffic. */
+  private static final int SKEWED_MESSAGES_PER_GROUP = 500;
+
   private static final Duration TIMER_DELAY = Duration.ofDays(30);
   private static final long TIMEOUT_NANOS = 120 * Kernel.SECOND;
 
@@ -48,6 +60,10 @@ final class SurvivingClient {
   private final List<String> lostTimerHandles = new ArrayList<>();
 
   private final List<String> lostTransactionIds = new ArrayList<>();
+
+  /** The backup's messages that the consumer group {@link #IDLE_GROUP} has not received. */
+  private final Map<String, String> backlogBodiesById = new HashMap<>();
+
   private @Nullable SimulatedClient process;
   private TransactionProducer producer;
   private boolean isConsumerStopped;
@@ -64,6 +80,66 @@ final class SurvivingClient {
     oldTransactionId = prepareTransaction("old");
   }
 
+  void splitTopic() {
+    retryCall(
+        () ->
+            getAdmin()
+                .describeClusterAsync()
+                .thenCompose(
+                    metadata ->
+                        getAdmin()
+                            .getGrowth()
+                            .raiseQueueCountAsync(
+                                TOPIC, metadata.getTopic(TOPIC).getQueueCount() + 2)));
+  }
+
+  /** Loads one group with a backlog, and starts a rebalance. */
+  void startMoves(int groupId) {
+    closeConsumer(startIdleConsumer(_ -> {}));
+    ClusterMetadata metadata = retryCall(() -> getAdmin().describeClusterAsync());
+    TopicMetadata topic = metadata.getTopic(TOPIC);
+    List<CompletableFuture<?>> sends = new ArrayList<>();
+    int count = SKEWED_MESSAGES_PER_GROUP * metadata.getGroups().size();
+    // The group may own none of the topic's keys.
+    for (int index = 0; sends.size() < count && index < 20 * count; index++) {
+      String key = "key-" + index % (2 * count);
+      if (topic.routeKey(KeyHash.hashKey(key.getBytes(UTF_8))).groupId() == groupId) {
+        String body = "backlog-" + index;
+        sends.add(
+            producer
+                .sendAsync(buildMessage(key).body(body).build())
+                .thenAccept(
+                    result -> backlogBodiesById.put(recordId(result.getMessageId()), body)));
+      }
+    }
+    kernel.runUntil(
+        "the backlog is sent",
+        TIMEOUT_NANOS,
+        () -> sends.stream().allMatch(CompletableFuture::isDone));
+    retryCall(() -> getAdmin().getGrowth().startRebalanceAsync());
+  }
+
+  private void checkBacklog() {
+    Map<String, String> bodiesById = new HashMap<>();
+    Consumer consumer =
+        startIdleConsumer(
+            message -> bodiesById.put(message.getMessageId(), message.getBodyAsString()));
+    kernel.runUntil(
+        "the backlog of the backup has arrived under its ids",
+        TIMEOUT_NANOS,
+        () -> bodiesById.entrySet().containsAll(backlogBodiesById.entrySet()));
+    closeConsumer(consumer);
+  }
+
+  private Consumer startIdleConsumer(MessageHandler handler) {
+    return retryCall(
+        () -> getProcess().getClient().newConsumer(IDLE_GROUP).topics(TOPIC).startAsync(handler));
+  }
+
+  private void closeConsumer(Consumer consumer) {
+    kernel.runUntil("the consumer has closed", TIMEOUT_NANOS, consumer.closeAsync()::isDone);
+  }
+
   /** Replaces the process, which ends its connections, sessions and memberships. */
   void restartProcess() {
     process = null;
@@ -76,6 +152,9 @@ final class SurvivingClient {
   void useHistory() {
     if (isConsumerStopped) {
       startConsumer();
+    }
+    if (!backlogBodiesById.isEmpty()) {
+      checkBacklog();
     }
     Map<String, String> bodiesById = new HashMap<>();
     List<String> timerHandles = new ArrayList<>();

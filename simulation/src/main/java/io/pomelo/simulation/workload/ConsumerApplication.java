@@ -15,7 +15,9 @@ final class ConsumerApplication {
   private final SeededRandom random;
   private final SimulatedClient process;
   private final ConsumerBuilder builder;
+  private final String group;
   private final MessageHandler recorder;
+  private boolean isOrdered;
 
   /**
    * Only the handler calls that succeed reach {@code recorder}, so a skipped retry counts as a
@@ -25,6 +27,7 @@ final class ConsumerApplication {
       SimulatedWorkload workload, SimulatedClient process, String group, MessageHandler recorder) {
     this.workload = workload;
     this.process = process;
+    this.group = group;
     this.recorder = recorder;
     random = workload.getKernel().getRandom();
     builder =
@@ -39,6 +42,8 @@ final class ConsumerApplication {
   }
 
   void startOrdered() {
+    isOrdered = true;
+    builder.executor(workload.getHandlerCalls().createExecutor(process));
     if (random.nextBoolean(0.2)) {
       builder.orderedByQueue();
     }
@@ -69,10 +74,18 @@ final class ConsumerApplication {
   }
 
   private void handleMessage(ReceivedMessage message) throws Exception {
-    if (workload.isKeyFailing(message.getKey())
-        || random.nextBoolean(workload.getSettings().handlerFailureShare())) {
+    boolean isFailing =
+        workload.isKeyFailing(message.getKey())
+            || random.nextBoolean(workload.getSettings().handlerFailureShare());
+    // The order is that of the calls' starts: a call that outlasts its lease ends at any time.
+    if (!isFailing) {
+      recorder.handleMessage(message);
+    }
+    if (isOrdered) {
+      workload.getHandlerCalls().runCall(process, group, message);
+    }
+    if (isFailing) {
       throw new IOException("injected handler failure");
     }
-    recorder.handleMessage(message);
   }
 }

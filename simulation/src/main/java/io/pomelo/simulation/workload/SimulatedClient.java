@@ -115,4 +115,9 @@ public final class SimulatedClient {
           handleResult(client.closeAsync(), _ -> {}, this::reportUnexpected);
         });
   }
+
+  @Override
+  public String toString() {
+    return name;
+  }
 }

@@ -40,6 +40,7 @@ public final class SimulatedWorkload {
   private final WorkloadSettings settings;
   private final List<String> consumerGroups;
   private final PromiseChecker checker;
+  private final HandlerCalls handlerCalls;
   private final TransactionLedger ledger;
   private final TopicAdministrator administrator;
   private final UnorderedGroup unorderedGroup = new UnorderedGroup();
@@ -66,6 +67,7 @@ public final class SimulatedWorkload {
             consumerGroups,
             () -> Instant.ofEpochMilli(kernel.getWallTimeMs()),
             RECENT_MESSAGE_COUNT);
+    handlerCalls = new HandlerCalls(kernel);
     ledger = new TransactionLedger(checker);
     administrator = new TopicAdministrator(kernel, this::isSending);
   }
@@ -147,6 +149,17 @@ public final class SimulatedWorkload {
 
   public PromiseChecker getChecker() {
     return checker;
+  }
+
+  public HandlerCalls getHandlerCalls() {
+    return handlerCalls;
+  }
+
+  /** Lets handler calls take seconds for {@code durationNanos}, which excuses all late timers. */
+  public void delayHandlerCalls(long durationNanos) {
+    long endNanos = kernel.getTimeNanos() + durationNanos;
+    var _ = checker.beginMajorityOutage();
+    handlerCalls.setMaySleep(() -> kernel.getTimeNanos() < endNanos);
   }
 
   /** Makes all handlers fail for one busy key until the result is run. */
