@@ -35,6 +35,12 @@ public final class Checkpointer {
   /** How long a snapshot transfer keeps its checkpoint after its last request. */
   private static final long PIN_DURATION_MS = 3000;
 
+  /**
+   * Replaces it while space is short. Without any pin, urgent checkpoints would restart each
+   * transfer.
+   */
+  private static final long MAX_SHORTAGE_PIN_MS = 1000;
+
   private static final long BUSY_DURATION_MS = 20_000;
 
   /**
@@ -122,7 +128,8 @@ public final class Checkpointer {
   /** Keeps the files of checkpoint {@code number} for a while, by delaying its second successor. */
   public void pinCheckpoint(long number) {
     machine.onSnapshotRead();
-    if (context.getTimeMs() >= pinDeadlineMs || number <= pinnedNumber) {
+    boolean isPinLost = context.getTimeMs() >= pinDeadlineMs || publishedCount > pinnedNumber + 1;
+    if (isPinLost ? publishedCount <= number + 1 : number <= pinnedNumber) {
       pinnedNumber = number;
       pinDeadlineMs = context.getTimeMs() + PIN_DURATION_MS;
     }
@@ -140,7 +147,7 @@ public final class Checkpointer {
         context.getTimeMs() < pinDeadlineMs
             && publishedCount == pinnedNumber + 1
             && replayBytes < PINNED_ALLOWANCES * context.options().catchUpRetentionBytes()
-            && !isShortOfSpace;
+            && (!isShortOfSpace || elapsedMs < MAX_SHORTAGE_PIN_MS);
     if (store.isPublishing()
         || isPinned
         || elapsedMs < MIN_URGENT_INTERVAL_MS
