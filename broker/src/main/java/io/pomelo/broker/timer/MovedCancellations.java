@@ -194,8 +194,11 @@ final class MovedCancellations {
           });
     }
 
+    /** The leader's clock alone may be behind. */
     private boolean isDue(long dueMs) {
-      return dueMs <= context.clock().getWallTimeMs();
+      return dueMs <= context.clock().getWallTimeMs()
+          || dueMs <= context.dispatcher().getCommandTimestampMs()
+          || dueMs <= store.getHighestFiredMs();
     }
 
     /** A timer from before format version 4 has its routing hash in the record only. */
