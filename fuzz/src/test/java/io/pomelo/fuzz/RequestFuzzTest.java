@@ -14,6 +14,7 @@ import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.CommitSource;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
+import io.pomelo.protocol.consumer.EndKeyLeasesRequest;
 import io.pomelo.protocol.consumer.ExchangeFiltersRequest;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
@@ -228,7 +229,19 @@ class RequestFuzzTest {
                         new AssignmentId(0, membershipId, 0, 1),
                         new LeasedKeys(false, List.of(1L), List.of()),
                         new QueueProgress(0, List.of()))))),
-        createStep(FrameType.LEAVE_GROUP, new LeaveGroupRequest(membershipId)));
+        createStep(FrameType.LEAVE_GROUP, new LeaveGroupRequest(membershipId)),
+        createStep(
+            FrameType.END_KEY_LEASES,
+            new EndKeyLeasesRequest(
+                "fuzzed",
+                1,
+                List.of(0),
+                List.of(
+                    new UpdateKeyLeasesRequest.Report(
+                        0,
+                        new AssignmentId(1, membershipId, 0, 1),
+                        LeasedKeys.NONE,
+                        new QueueProgress(0, List.of()))))));
   }
 
   private static byte[] createSearchScript(RequestScript state) {

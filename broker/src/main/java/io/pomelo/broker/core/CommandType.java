@@ -121,6 +121,7 @@ public final class CommandType {
 
   /** The body is empty; see UnrecordedRestore. */
   public static final int RECORD_RESTORE = 117;
+
   /** Joins the resolved ranges of a dead-letter queue that was split. */
   public static final int RESOLVE_ABSENT_OFFSETS = 113;
 
@@ -138,6 +139,7 @@ public final class CommandType {
 
   public static final int UPDATE_KEY_LEASES = 122;
   public static final int EXPIRE_KEY_LEASES = 123;
+  public static final int END_KEY_LEASES = 114;
   public static final int DRAIN_QUEUES = 124;
 
   /** The body is a SuspendAssignmentsRequest. */

@@ -26,6 +26,7 @@ public final class SubscriptionMover implements MoveParticipant, BrokerComponent
           FrameType.BEGIN_LEAVE,
           FrameType.LEAVE_GROUP,
           FrameType.UPDATE_KEY_LEASES,
+          FrameType.END_KEY_LEASES,
           FrameType.LOCK_QUEUES,
           FrameType.COMMIT_OFFSETS,
           FrameType.RESOLVE_PULL,

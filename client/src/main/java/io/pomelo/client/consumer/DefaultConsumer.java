@@ -242,7 +242,7 @@ final class DefaultConsumer implements Consumer {
     sourceSet.pollSources();
     if (closing) {
       // The sources' deadlines are later than this one, so it is checked after them.
-      boolean isClosed = sourceSet.isClosed();
+      boolean isClosed = sourceSet.finishClose();
       if (closeDeadline.hasPassed()
           || (hungCallDeadline.hasPassed()
               && handlerPool.hasOnlyCallsOlderThan(options.closeTimeout()))) {

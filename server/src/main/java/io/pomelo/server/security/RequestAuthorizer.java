@@ -18,6 +18,7 @@ import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.consumer.BeginLeaveRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
+import io.pomelo.protocol.consumer.EndKeyLeasesRequest;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.FindStartOffsetsRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
@@ -195,6 +196,7 @@ public final class RequestAuthorizer {
           checkMembership(source -> BeginLeaveRequest.decode(source).membershipId());
       case UPDATE_KEY_LEASES ->
           checkMembership(source -> UpdateKeyLeasesRequest.decode(source).membershipId());
+      case END_KEY_LEASES -> checkBody(EndKeyLeasesRequest::decode, this::checkLeaseEnd);
       case LEAVE_GROUP ->
           checkMembership(source -> LeaveGroupRequest.decode(source).membershipId());
       case REPORT_FAILURES ->
@@ -315,6 +317,11 @@ public final class RequestAuthorizer {
     if (!principal.isPermitted(PRODUCER_GROUP, producerGroup)) {
       ProduceFilter.markTransactionsDenied(body);
     }
+  }
+
+  private void checkLeaseEnd(EndKeyLeasesRequest end) {
+    principal.checkPermission(CONSUMER_GROUP, end.consumerGroup());
+    end.reports().forEach(report -> checkTopicReadable(report.topicId()));
   }
 
   private void checkJoin(JoinGroupRequest join) {

@@ -31,6 +31,7 @@ import io.pomelo.protocol.consumer.BeginLeaveRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
+import io.pomelo.protocol.consumer.EndKeyLeasesRequest;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.FindStartOffsetsRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
@@ -488,6 +489,7 @@ class AuthorizationTest {
     bodies.put(FrameType.HEARTBEAT, new HeartbeatRequest(membershipId, 0));
     bodies.put(FrameType.COMMIT_PROGRESS, new CommitProgressRequest(membershipId, List.of()));
     bodies.put(FrameType.UPDATE_KEY_LEASES, new UpdateKeyLeasesRequest(membershipId, List.of()));
+    bodies.put(FrameType.END_KEY_LEASES, new EndKeyLeasesRequest("owner", 1, List.of(), List.of()));
     bodies.put(FrameType.BEGIN_LEAVE, new BeginLeaveRequest(membershipId, List.of()));
     bodies.put(FrameType.LEAVE_GROUP, new LeaveGroupRequest(membershipId));
     bodies.put(FrameType.REPORT_FAILURES, new ReportFailuresRequest(membershipId, List.of()));

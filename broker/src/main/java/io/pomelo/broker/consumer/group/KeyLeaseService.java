@@ -10,6 +10,8 @@ import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.EndKeyLeasesRequest;
 import io.pomelo.protocol.consumer.UpdateKeyLeasesRequest;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
@@ -31,6 +33,9 @@ final class KeyLeaseService {
     dispatcher.registerLeaderHandler(
         FrameType.UPDATE_KEY_LEASES, UpdateKeyLeasesRequest::decode, this::handleUpdate);
     dispatcher.registerCommandHandler(CommandType.UPDATE_KEY_LEASES, this::applyUpdate);
+    dispatcher.registerLeaderHandler(
+        FrameType.END_KEY_LEASES, EndKeyLeasesRequest::decode, this::handleEnd);
+    dispatcher.registerCommandHandler(CommandType.END_KEY_LEASES, this::applyEnd);
     dispatcher.registerCommandHandler(CommandType.EXPIRE_KEY_LEASES, this::applyExpiry);
   }
 
@@ -74,6 +79,22 @@ final class KeyLeaseService {
       state.getKeyLeases().applyReports(member, update.reports());
       command.sendResponse(Encodable.EMPTY);
     }
+    return true;
+  }
+
+  private void handleEnd(Request request, EndKeyLeasesRequest end) {
+    state.checkFormatVersion(FrameType.END_KEY_LEASES, FormatVersion.V4);
+    if (end.queueIds().stream().anyMatch(state.getQueueTable().getMoves()::isHidden)) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "broker group " + context.groupId() + " has not yet learned that it owns the shard");
+    }
+    context.proposer().proposeRequest(request, CommandType.END_KEY_LEASES, end);
+  }
+
+  private boolean applyEnd(Command command) {
+    state.getKeyLeases().applyLastReports(EndKeyLeasesRequest.decode(command.body()));
+    command.sendResponse(Encodable.EMPTY);
     return true;
   }
 

@@ -2,9 +2,11 @@ package io.pomelo.broker.consumer.state;
 
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.AssignmentId;
+import io.pomelo.protocol.consumer.EndKeyLeasesRequest;
 import io.pomelo.protocol.consumer.LeasedKeys;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.UpdateKeyLeasesRequest.Report;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,9 +53,23 @@ public final class KeyLeaseEditor {
       Subscription subscription = member.getGroup().findSubscription(report.topicId());
       if (subscription != null) {
         releaseRevokedQueue(member, subscription, report);
-        if (updateLease(member, subscription, report)) {
+        if (updateLease(member.getMemberId(), subscription, report)) {
           changedSubscriptions.add(subscription);
         }
+      }
+    }
+    changedSubscriptions.forEach(assigner::rebalanceQueues);
+    state.publishChanges();
+  }
+
+  /** Applies the reports of a closed consumer, which need not be a member here. */
+  public void applyLastReports(EndKeyLeasesRequest end) {
+    Set<Subscription> changedSubscriptions = new LinkedHashSet<>();
+    for (Report report : end.reports()) {
+      Subscription subscription =
+          directory.findSubscription(new SubscriptionId(end.consumerGroup(), report.topicId()));
+      if (subscription != null && updateLease(end.memberId(), subscription, report)) {
+        changedSubscriptions.add(subscription);
       }
     }
     changedSubscriptions.forEach(assigner::rebalanceQueues);
@@ -227,9 +243,9 @@ public final class KeyLeaseEditor {
   }
 
   /** Returns whether the lease's keys have changed. */
-  private boolean updateLease(Member member, Subscription subscription, Report report) {
+  private boolean updateLease(long memberId, Subscription subscription, Report report) {
     KeyLease lease = subscription.findKeyLease(report.assignment());
-    if (lease == null || lease.holderId() != member.getMemberId()) {
+    if (lease == null || lease.holderId() != memberId) {
       return false;
     }
     mergeProgress(subscription, lease, report.progress());

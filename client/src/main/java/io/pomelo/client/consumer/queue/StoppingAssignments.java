@@ -75,6 +75,11 @@ public final class StoppingAssignments {
             .orElse(null);
   }
 
+  /** Lists the assignments that have recently had their last call. */
+  public List<OwnedQueue> listFinishedAssignments() {
+    return finishedById.values().stream().map(Finished::queue).toList();
+  }
+
   /** Returns whether no call is running. */
   public boolean isEmpty() {
     return runningByTopicId.isEmpty();

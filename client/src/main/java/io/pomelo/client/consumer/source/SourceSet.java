@@ -66,6 +66,7 @@ public final class SourceSet implements ConsumerKeys {
   private long requiredVersion;
   private boolean refreshing;
   private boolean isClosing;
+  private @Nullable MovedAssignments movedAssignments;
 
   public SourceSet(
       ConsumerContext context, List<SubscribedTopic> topics, SourceFactory sourceFactory) {
@@ -178,7 +179,16 @@ public final class SourceSet implements ConsumerKeys {
     context.stoppingAssignments().removeExpiredAssignments();
   }
 
-  public boolean isClosed() {
+  /** Once all sources have closed, the first call starts the last step of the close. */
+  public boolean finishClose() {
+    if (movedAssignments == null && areSourcesClosed()) {
+      movedAssignments = new MovedAssignments(context);
+      movedAssignments.startRelease();
+    }
+    return movedAssignments != null && movedAssignments.isComplete();
+  }
+
+  private boolean areSourcesClosed() {
     return listSources().stream().allMatch(MessageSource::isClosed)
         && (formerSources.isEmpty() || context.handlerPool().isAbandoned());
   }
@@ -192,7 +202,7 @@ public final class SourceSet implements ConsumerKeys {
    * Applies new layouts. A closing consumer does so only to keep the leases of its running calls.
    */
   public void followLayouts() {
-    if (isClosing && context.stoppingAssignments().isEmpty()) {
+    if (movedAssignments != null || (isClosing && context.stoppingAssignments().isEmpty())) {
       return;
     }
     leavingGroupIds.removeIf(this::removeClosedSource);
