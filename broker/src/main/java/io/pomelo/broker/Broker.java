@@ -32,6 +32,7 @@ import io.pomelo.broker.queue.RelocatedRecords;
 import io.pomelo.broker.queue.UnrecordedRestore;
 import io.pomelo.broker.retention.compaction.CompactionService;
 import io.pomelo.broker.retention.expiry.RetentionService;
+import io.pomelo.broker.retention.measurement.HistoryMeter;
 import io.pomelo.broker.retention.measurement.LiveRecords;
 import io.pomelo.broker.retention.space.BacklogQuotas;
 import io.pomelo.broker.retention.space.DiskUsage;
@@ -176,6 +177,7 @@ public final class Broker implements StateMachine, RequestHandler {
 
     liveRecords = new LiveRecords(dispatcher, transactions, timers, queues, compacted);
     diskUsage = new DiskUsage(context, queues, timers, liveRecords);
+    HistoryMeter historyMeter = new HistoryMeter(context, queues, diskUsage.getMeter());
     compaction = new CompactionService(context, checkpoint, compacted, liveRecords, diskUsage);
     history =
         new HistoryService(
@@ -250,7 +252,7 @@ public final class Broker implements StateMachine, RequestHandler {
                 backlog,
                 keyUsage),
             keyUsage,
-            new LoadService(context, queues, diskUsage),
+            new LoadService(context, queues, diskUsage, historyMeter),
             consumers,
             new InspectionService(context, queues, timers, transactions, consumers, ownership),
             subscriptionMover,
@@ -266,6 +268,7 @@ public final class Broker implements StateMachine, RequestHandler {
                 transactions,
                 consumers,
                 diskUsage,
+                historyMeter,
                 liveRecords,
                 quotas,
                 ageCorrection),

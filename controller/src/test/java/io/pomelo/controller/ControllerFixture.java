@@ -52,7 +52,7 @@ import java.util.stream.IntStream;
 /** One controller, for which a test plays the operator and the leaders of all groups. */
 final class ControllerFixture {
   private static final UUID CLUSTER_ID = new UUID(1, 2);
-  private static final GroupLoad NO_LOAD = new GroupLoad(1, 0, 0, 1, List.of());
+  private static final GroupLoad NO_LOAD = new GroupLoad(1, 0, 0, 1, List.of(), List.of());
 
   final ManualClock clock = new ManualClock();
   final LocalReplicatedLog log = new LocalReplicatedLog(clock);

@@ -374,7 +374,8 @@ class ReassignmentTest {
                                   entry.getValue(),
                                   100 * entry.getValue(),
                                   ""))
-                      .toList());
+                      .toList(),
+                  List.of());
 
       fixture.rebalanceGroups();
       fixture.finishMoves();
@@ -405,7 +406,8 @@ class ReassignmentTest {
                 Stream.of(getTopic("first"), getTopic("second"))
                     .filter(topic -> topic.listGroupIds().contains(groupId))
                     .map(topic -> new KeyLoad(topic.topicId(), 0, 0, 1000, 1000, ""))
-                    .toList());
+                    .toList(),
+                List.of());
     assertThat(planRebalance().moves())
         .singleElement()
         .extracting(RebalancePlan.PlannedMove::topic)
@@ -420,11 +422,48 @@ class ReassignmentTest {
   }
 
   @Test
+  void fullDiskGivesAnIdleTopicAwayInsteadOfBusyKeys() {
+    fixture = ControllerFixture.createWithShards(2);
+    fixture.createTopic("orders", 16);
+    List.of("first", "empty", "second").forEach(name -> fixture.createTopic(name, 1));
+    int fullGroupId = getTopic("first").listGroupIds().getFirst();
+    assertThat(getTopic("second").listGroupIds()).containsExactly(fullGroupId);
+    fixture.loadSource =
+        groupId ->
+            new GroupLoad(
+                1000,
+                8192,
+                groupId == fullGroupId ? 900 : 0,
+                1000,
+                getTopic("orders").listQueues(groupId).stream()
+                    .map(
+                        queue ->
+                            new KeyLoad(
+                                getTopic("orders").topicId(),
+                                queue.queueId(),
+                                queue.hashRange().start(),
+                                1000,
+                                1000,
+                                ""))
+                    .toList(),
+                groupId == fullGroupId
+                    ? Stream.of("first", "second")
+                        .map(name -> new GroupLoad.StoredShare(getTopic(name).topicId(), 0, 450))
+                        .toList()
+                    : List.of());
+
+    assertThat(planRebalance().moves())
+        .singleElement()
+        .extracting(RebalancePlan.PlannedMove::topic)
+        .isIn("first", "second");
+  }
+
+  @Test
   void fullDiskGivesKeysAway() {
     fixture = ControllerFixture.createWithShards(2);
     fixture.createTopic("orders", 16);
     fixture.loadSource =
-        groupId -> new GroupLoad(1000, 0, groupId == 0 ? 900 : 100, 1000, List.of());
+        groupId -> new GroupLoad(1000, 0, groupId == 0 ? 900 : 100, 1000, List.of(), List.of());
 
     assertThat(planRebalance().moves())
         .extracting(RebalancePlan.PlannedMove::sourceGroupId)

@@ -5,6 +5,7 @@ import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.LoadSampler.Sample;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.retention.measurement.HistoryMeter;
 import io.pomelo.broker.retention.space.DiskUsage;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.frame.FrameType;
@@ -12,12 +13,14 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.DescribeLoadRequest;
 import io.pomelo.protocol.growth.GroupLoad;
 import io.pomelo.protocol.growth.GroupLoad.KeyLoad;
+import io.pomelo.protocol.growth.GroupLoad.StoredShare;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.Shard;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.log.ReadCallback;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -30,6 +33,7 @@ public final class LoadService implements BrokerComponent {
   private static final long MAX_WINDOW_MS = 30_000;
   private static final long ADJUSTMENT_INTERVAL_MS = 1000;
   private static final int HOT_KEY_COUNT = 10;
+  private static final int MAX_STORED_SHARES = 1024;
 
   private record KeyId(int queueId, long keyHash) {}
 
@@ -52,6 +56,7 @@ public final class LoadService implements BrokerComponent {
   private final BrokerContext context;
   private final QueueTable queues;
   private final DiskUsage diskUsage;
+  private final HistoryMeter historyMeter;
   private long lastAdjustmentMs;
 
   /** The group's shards, and their epochs. Samples from before their last change are not used. */
@@ -59,7 +64,9 @@ public final class LoadService implements BrokerComponent {
 
   private long ownerChangeMs;
 
-  public LoadService(BrokerContext context, QueueTable queues, DiskUsage diskUsage) {
+  public LoadService(
+      BrokerContext context, QueueTable queues, DiskUsage diskUsage, HistoryMeter historyMeter) {
+    this.historyMeter = historyMeter;
     this.context = context;
     this.queues = queues;
     this.diskUsage = diskUsage;
@@ -110,7 +117,10 @@ public final class LoadService implements BrokerComponent {
                     samples.size(),
                     diskUsage.getRetainedBytes(),
                     diskUsage.getGroupCapacityBytes(),
-                    totals.stream().map(this::describeKey).toList()));
+                    totals.stream().map(this::describeKey).toList(),
+                    query.topicId() == DescribeLoadRequest.ALL_TOPICS
+                        ? sampleStoredBytes(Math.min(maxCount, MAX_STORED_SHARES))
+                        : List.of()));
     List<KeyTotal> hottest =
         query.topicId() == DescribeLoadRequest.ALL_TOPICS
             ? List.of()
@@ -137,6 +147,39 @@ public final class LoadService implements BrokerComponent {
       }
     }
     return List.copyOf(totals.values());
+  }
+
+  /**
+   * Takes a sample at equal distances in the queues' bytes, and assumes that each queue's keys are
+   * equally large.
+   */
+  private List<StoredShare> sampleStoredBytes(int maxCount) {
+    long totalBytes =
+        historyMeter.getPassCount() == 0
+            ? 0
+            : queues.streamQueueIds().mapToLong(this::estimateBytes).sum();
+    List<StoredShare> shares = new ArrayList<>();
+    if (totalBytes == 0) {
+      return shares;
+    }
+    long distance = Math.ceilDiv(totalBytes, maxCount);
+    long offset = distance / 2;
+    for (TopicMetadata topic : queues.getMetadata().listTopics()) {
+      for (QueueMetadata queue : topic.listQueues(context.groupId())) {
+        long queueBytes = estimateBytes(queue.queueId());
+        for (; offset < queueBytes; offset += distance) {
+          long hashOffset = (long) ((double) offset / queueBytes * queue.hashRange().getWidth());
+          shares.add(
+              new StoredShare(topic.topicId(), queue.hashRange().start() + hashOffset, distance));
+        }
+        offset -= queueBytes;
+      }
+    }
+    return shares;
+  }
+
+  private long estimateBytes(int queueId) {
+    return historyMeter.estimateBytes(queueId, 0, Long.MAX_VALUE);
   }
 
   private KeyLoad describeKey(KeyTotal total) {

@@ -78,9 +78,10 @@ final class LayoutGate {
     return changes.isEmpty() && !isApplyPending();
   }
 
-  boolean awaitsEndOfMove(ShardMove move) {
+  /** Returns the moves that must end before the next change. */
+  List<ShardMove> listAwaitedMoves() {
     Change change = changes.peek();
-    return change != null && listBlockingMoves(change).contains(move);
+    return change == null ? List.of() : listBlockingMoves(change);
   }
 
   void poll(NodeRequestSender sender) {

@@ -284,7 +284,7 @@ public final class ReassignmentDriver {
   private boolean advanceMoves(ClusterMetadata metadata) {
     for (ShardMove move : metadata.getShards().moves()) {
       Action action = tracker.findNextAction(metadata, move);
-      if (action == null && move.state() == ShardMove.State.COPYING && gate.awaitsEndOfMove(move)) {
+      if (action == null && move.state() == ShardMove.State.COPYING && mustCancelForSplit(move)) {
         action = Action.CANCEL_MOVE;
       }
       if (action != null) {
@@ -302,6 +302,16 @@ public final class ReassignmentDriver {
       }
     }
     return false;
+  }
+
+  /**
+   * Only its source can end a move, so a split that waits for an unavailable one cancels no other
+   * in vain.
+   */
+  private boolean mustCancelForSplit(ShardMove move) {
+    List<ShardMove> awaitedMoves = gate.listAwaitedMoves();
+    return awaitedMoves.contains(move)
+        && awaitedMoves.stream().allMatch(other -> reports.isAvailable(other.sourceGroupId(), 0));
   }
 
   private void releaseCancelledMoves(NodeRequestSender sender) {

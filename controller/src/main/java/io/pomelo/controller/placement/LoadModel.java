@@ -2,6 +2,7 @@ package io.pomelo.controller.placement;
 
 import io.pomelo.protocol.growth.GroupLoad;
 import io.pomelo.protocol.growth.GroupLoad.KeyLoad;
+import io.pomelo.protocol.growth.GroupLoad.StoredShare;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.HashRange;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a total load of 1 among the hashes of the co-located topics and the queues of the others.
@@ -69,10 +71,19 @@ final class LoadModel {
         metadata.streamTopics().collect(Collectors.toMap(TopicMetadata::topicId, topic -> topic));
     for (GroupMetadata group : metadata.getGroups()) {
       GroupLoad load =
-          loadsByGroupId.getOrDefault(group.groupId(), new GroupLoad(1, 0, 0, 0, List.of()));
-      // A group's disk use is attributed to its keys by their bytes, or else to its hashes.
+          loadsByGroupId.getOrDefault(
+              group.groupId(), new GroupLoad(1, 0, 0, 0, List.of(), List.of()));
       double diskLoad = diskWeight == 0 ? 0 : diskWeight * load.diskUsedBytes() / diskBytes;
-      double groupByteRate = hasTraffic ? sumRates(load, KeyLoad::byteCount) : 0;
+      long storedBytes = load.storedShares().stream().mapToLong(StoredShare::byteCount).sum();
+      double loadPerByte = diskLoad / Math.max(1, Math.max(storedBytes, load.diskUsedBytes()));
+      for (StoredShare share : load.storedShares()) {
+        addLoad(
+            topicsById.get(share.topicId()),
+            isColocated,
+            share.routingHash(),
+            loadPerByte * share.byteCount());
+      }
+      // The rest, such as timers, is attributed to the group's hashes.
       long width =
           metadata.getShards().listColocatedShards().stream()
               .filter(shard -> shard.groupId() == group.groupId())
@@ -80,21 +91,14 @@ final class LoadModel {
               .sum();
       densitiesByGroupId.put(
           group.groupId(),
-          uniformDensity + (groupByteRate > 0 ? 0 : diskLoad / Math.max(1, width)));
-      for (KeyLoad key : groupByteRate > 0 ? load.keys() : List.<KeyLoad>of()) {
+          uniformDensity + (diskLoad - loadPerByte * storedBytes) / Math.max(1, width));
+      for (KeyLoad key : hasTraffic ? load.keys() : List.<KeyLoad>of()) {
         double keyByteRate = load.computeRate(key.byteCount());
         double keyLoad =
             trafficWeight
-                    / 2
-                    * (load.computeRate(key.messageCount()) / messageRate + keyByteRate / byteRate)
-                + diskLoad * keyByteRate / groupByteRate;
-        TopicMetadata topic = topicsById.get(key.topicId());
-        if (isColocated.test(key.topicId())) {
-          cumulativeLoads.merge(key.routingHash(), keyLoad, Double::sum);
-        } else if (topic != null) {
-          int shardId = topic.routeKey(key.routingHash() << Integer.SIZE).shardId();
-          loadsByPart.merge(new TopicPart(key.topicId(), shardId), keyLoad, Double::sum);
-        }
+                / 2
+                * (load.computeRate(key.messageCount()) / messageRate + keyByteRate / byteRate);
+        addLoad(topicsById.get(key.topicId()), isColocated, key.routingHash(), keyLoad);
       }
     }
     double sum = 0;
@@ -113,6 +117,16 @@ final class LoadModel {
 
   double getLoad(TopicPart part) {
     return loadsByPart.getOrDefault(part, 0.0);
+  }
+
+  private void addLoad(
+      @Nullable TopicMetadata topic, IntPredicate isColocated, long routingHash, double load) {
+    if (topic != null && isColocated.test(topic.topicId())) {
+      cumulativeLoads.merge(routingHash, load, Double::sum);
+    } else if (topic != null) {
+      int shardId = topic.routeKey(routingHash << Integer.SIZE).shardId();
+      loadsByPart.merge(new TopicPart(topic.topicId(), shardId), load, Double::sum);
+    }
   }
 
   private double getLoadBelow(long routingHash) {

@@ -10,10 +10,33 @@ import java.util.List;
  *
  * @param windowMs the time that the samples cover; at least 1
  * @param sampleCount the samples on which {@code keys} are based
+ * @param storedShares empty unless all topics were requested, and the disk is about half full
  */
 public record GroupLoad(
-    long windowMs, int sampleCount, long diskUsedBytes, long diskCapacityBytes, List<KeyLoad> keys)
+    long windowMs,
+    int sampleCount,
+    long diskUsedBytes,
+    long diskCapacityBytes,
+    List<KeyLoad> keys,
+    List<StoredShare> storedShares)
     implements Encodable {
+  /**
+   * A sample of the stored messages, which stands for {@code byteCount} around one hash of a topic.
+   */
+  public record StoredShare(int topicId, long routingHash, long byteCount) implements Encodable {
+    public static StoredShare decode(ByteBuf source) {
+      return new StoredShare(
+          Wire.readVarInt(source), Wire.readVarLong(source), Wire.readVarLong(source));
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      Wire.writeVarInt(target, topicId);
+      Wire.writeVarLong(target, routingHash);
+      Wire.writeVarLong(target, byteCount);
+    }
+  }
+
   /**
    * The estimated traffic of one key in the window, or of one queue's keyless messages.
    *
@@ -50,7 +73,8 @@ public record GroupLoad(
         Wire.readVarInt(source),
         source.readLong(),
         source.readLong(),
-        Wire.readList(source, DescribeLoadRequest.MAX_SAMPLE_COUNT, KeyLoad::decode));
+        Wire.readList(source, DescribeLoadRequest.MAX_SAMPLE_COUNT, KeyLoad::decode),
+        Wire.readList(source, DescribeLoadRequest.MAX_SAMPLE_COUNT, StoredShare::decode));
   }
 
   @Override
@@ -58,6 +82,7 @@ public record GroupLoad(
     Wire.writeVarLong(target, windowMs);
     Wire.writeVarInt(target, sampleCount);
     Wire.writeList(target.writeLong(diskUsedBytes).writeLong(diskCapacityBytes), keys);
+    Wire.writeList(target, storedShares);
   }
 
   /** Converts a count in the window to a rate per second. */

@@ -51,6 +51,7 @@ public final class RetentionService implements BrokerComponent {
       TransactionService transactions,
       ConsumerService consumers,
       DiskUsage diskUsage,
+      HistoryMeter historyMeter,
       LiveRecords liveRecords,
       BacklogQuotas quotas,
       AgeCorrection ageCorrection) {
@@ -63,7 +64,7 @@ public final class RetentionService implements BrokerComponent {
     this.diskUsage = diskUsage;
     this.liveRecords = liveRecords;
     this.quotas = quotas;
-    historyMeter = new HistoryMeter(context, queues, diskUsage.getMeter());
+    this.historyMeter = historyMeter;
     report = new EarlyExpiryReport(context.clock(), queues);
     context.dispatcher().registerCommandHandler(CommandType.EXPIRE_MESSAGES, this::applyExpiry);
     context
