@@ -38,8 +38,14 @@ final class BacklogRead {
       MovingShard.Queue queue = shard.queues().get(index);
       long offset = read.nextOffsets().get(index);
       long endOffset = context.queues().getIndexStore().getEndOffset(queue.sourceQueueId());
-      if (offset == ReadShardRequest.NOT_STARTED) {
-        offset = startQueue(queue, endOffset);
+      if (maxBytes == 0
+          ? offset != ReadShardRequest.NOT_STARTED && findLiveOffset(queue, endOffset) >= offset
+          : offset == ReadShardRequest.NOT_STARTED) {
+        offset = findLiveOffset(queue, endOffset);
+        items.addQueueStart(
+            queue.targetQueueId(),
+            context.queues().getIndexStore().getStartOffset(queue.sourceQueueId()),
+            offset);
       }
       addRead(queue, offset, endOffset);
     }
@@ -65,16 +71,14 @@ final class BacklogRead {
   }
 
   /** Returns the offset below which the messages follow as history. */
-  private long startQueue(MovingShard.Queue queue, long endOffset) {
+  private long findLiveOffset(MovingShard.Queue queue, long endOffset) {
     long historyOffset = context.queues().getIndexStore().getStartOffset(queue.sourceQueueId());
     long liveOffset =
         context.participants().values().stream()
             .mapToLong(participant -> participant.getLiveStartOffset(queue.sourceQueueId()))
             .min()
             .orElse(endOffset);
-    long startOffset = Math.clamp(liveOffset, historyOffset, endOffset);
-    items.addQueueStart(queue.targetQueueId(), historyOffset, startOffset);
-    return startOffset;
+    return Math.clamp(liveOffset, historyOffset, endOffset);
   }
 
   private void addRead(MovingShard.Queue queue, long startOffset, long endOffset) {

@@ -20,7 +20,9 @@ import io.pomelo.protocol.move.PageItems;
 import io.pomelo.protocol.move.ReadShardRequest;
 import io.pomelo.protocol.move.ShardPage;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.storage.index.IndexPart;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ final class ImportDriver {
   private static final long MIN_RETRY_DELAY_MS = 5;
   private static final long MAX_RETRY_DELAY_MS = 250;
   private static final long WAIT_INTERVAL_MS = 100;
+  private static final long RECLAIM_INTERVAL_MS = 2000;
 
   /** Stands for a record's size in the estimate of the remaining bytes. */
   private static final int TYPICAL_RECORD_BYTES = 1024;
@@ -58,6 +61,7 @@ final class ImportDriver {
   private boolean isClosed;
   private boolean mayFreeze;
   private long nextStepMs = Long.MIN_VALUE;
+  private long nextReclaimMs = Long.MIN_VALUE;
   private int failureCount;
   private int timeoutCount;
   private long remainingCount;
@@ -93,9 +97,16 @@ final class ImportDriver {
     } else if (move.isCopying()) {
       String obstacle = findObstacle();
       if (obstacle == null) {
-        requestPage(move);
+        requestPage(move, /* isReclaiming= */ false);
       } else {
         waitFor(obstacle, WAIT_INTERVAL_MS);
+        if (throttle.findShortage() != null
+            && context.getMonotonicMs() >= nextReclaimMs
+            && !state.getCursor().isFrozen()
+            && move.shard().queues().stream().anyMatch(queue -> hasCopies(queue.targetQueueId()))) {
+          nextReclaimMs = context.getMonotonicMs() + RECLAIM_INTERVAL_MS;
+          requestPage(move, /* isReclaiming= */ true);
+        }
       }
     }
   }
@@ -125,16 +136,28 @@ final class ImportDriver {
         : throttle.findShortage();
   }
 
-  private void requestPage(PendingMove move) {
+  private boolean hasCopies(int queueId) {
+    return state.isQueueStarted(queueId)
+        && context.queues().getIndexStore().getLayout(queueId).parts().stream()
+            .anyMatch(IndexPart.Imported.class::isInstance);
+  }
+
+  private long getNextOffset(int queueId, boolean isReclaiming) {
+    return (isReclaiming ? hasCopies(queueId) : state.isQueueStarted(queueId))
+        ? context.queues().getIndexStore().getEndOffset(queueId)
+        : ReadShardRequest.NOT_STARTED;
+  }
+
+  /**
+   * With {@code isReclaiming}, the page only empties the queues whose copies are no backlog any
+   * more.
+   */
+  private void requestPage(PendingMove move, boolean isReclaiming) {
     BrokerContext broker = context.broker();
     List<Long> nextOffsets =
         move.shard().queues().stream()
             .map(MovingShard.Queue::targetQueueId)
-            .map(
-                queueId ->
-                    state.isQueueStarted(queueId)
-                        ? context.queues().getIndexStore().getEndOffset(queueId)
-                        : ReadShardRequest.NOT_STARTED)
+            .map(queueId -> getNextOffset(queueId, isReclaiming))
             .toList();
     long maxStagedCount =
         context.transactions().countStagedRecords(moveId)
@@ -146,12 +169,14 @@ final class ImportDriver {
             move.layoutHash(),
             state.getCursor(),
             nextOffsets,
-            mayFreeze && majorityTimeMs != Long.MIN_VALUE,
+            mayFreeze && !isReclaiming && majorityTimeMs != Long.MIN_VALUE,
             Math.max(state.getMinHorizonMs(), majorityTimeMs + HORIZON_LEAD_MS),
-            (int)
-                Math.min(
-                    ReadShardRequest.MAX_PAGE_BYTES,
-                    broker.options().getMaxUnappliedBytes() / PAGE_DIVISOR),
+            isReclaiming
+                ? 0
+                : (int)
+                    Math.min(
+                        ReadShardRequest.MAX_PAGE_BYTES,
+                        broker.options().getMaxUnappliedBytes() / PAGE_DIVISOR),
             Math.clamp(
                 (maxStagedCount - ShardImports.SPARE_STAGED_RECORDS) / 2, 0, Integer.MAX_VALUE));
     mayFreeze = false;
@@ -224,7 +249,7 @@ final class ImportDriver {
     if (page.status() == ShardPage.Status.WAITING) {
       waitFor(page.waitCause(), WAIT_INTERVAL_MS);
     } else if (page.status() == ShardPage.Status.PARTIAL && !page.cursor().isFrozen()) {
-      waitFor("", throttle.computePauseMs());
+      waitFor(Objects.requireNonNullElse(throttle.findShortage(), ""), throttle.computePauseMs());
     }
     context.broker().requestPoll();
   }

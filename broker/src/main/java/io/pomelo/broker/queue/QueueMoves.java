@@ -85,6 +85,10 @@ public final class QueueMoves {
         && queues.getSeals().isSealed(queueId);
   }
 
+  public boolean hasUnexpirableQueues() {
+    return hiddenQueues.getCount() > 0 || givenUpQueues.getCount() > 0;
+  }
+
   /** Returns a scan of the hidden and the given-up messages, which this group cannot expire. */
   public ReferenceScan scanUnexpirableMessages() {
     return new QueueListScan(

@@ -14,6 +14,8 @@ import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -34,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -420,6 +423,60 @@ class MoveServiceTest {
     cluster.groups.get(1).storage.setUsableDiskBytes(1L << 40);
     cluster.awaitMoves();
     assertThat(cluster.readBodies()).containsExactly("sent");
+  }
+
+  @Test
+  void fullTargetDropsCopiesThatWereAcknowledgedSince() {
+    client.sendMessage("a", "acknowledged");
+    cluster.isRequestLost =
+        call ->
+            call.type() == FrameType.READ_SHARD
+                && ReadShardRequest.decode(call.body().duplicate()).mayFreeze();
+    cluster.beginMove(0, 1);
+    BooleanSupplier hasCopies =
+        () -> cluster.getBroker(1).getQueues().getLowestRecordPosition() != Long.MAX_VALUE;
+    cluster.runUntil("the backlog is copied", hasCopies);
+    cluster.groups.get(1).storage.setUsableDiskBytes(0);
+    cluster.runForMs(5000);
+    assertThat(hasCopies.getAsBoolean()).isTrue();
+
+    cluster
+        .getEndpoint(0)
+        .executeRequest(
+            new RecordingConnection(),
+            FrameType.CHANGE_PROGRESS,
+            new ChangeProgressRequest(
+                new SubscriptionId("billing", cluster.getTopic().topicId()),
+                /* createsSubscription= */ false,
+                ChangeProgressRequest.Action.RESET,
+                List.of(
+                    new ChangeProgressRequest.QueueOffset(
+                        cluster
+                            .getTopic()
+                            .routeKey(KeyHash.hashKey("a".getBytes(UTF_8)))
+                            .getQueueId(KeyHash.hashKey("a".getBytes(UTF_8))),
+                        1))));
+
+    cluster.runUntil("the copies are dropped", () -> !hasCopies.getAsBoolean());
+    assertThat(cluster.getWaitCause(1)).contains("disk");
+    cluster.groups.get(1).storage.setUsableDiskBytes(1L << 40);
+    cluster.isRequestLost = _ -> false;
+    cluster.awaitMoves();
+    assertThat(cluster.readBodies()).containsExactly("acknowledged");
+  }
+
+  @Test
+  void firedTimerIsNotReportedAsCancelledByASourceWhoseClockIsBehind() {
+    long dueMs = cluster.getWallTimeMs() + 100;
+    GlobalRecordId timer = client.sendTimer("a", "fired", dueMs);
+    cluster.runForMs(1000);
+    cluster.advanceClocksMs(Duration.ofHours(3).toMillis());
+    client.sendTimer("a", "ends the history", cluster.getWallTimeMs());
+    cluster.runForMs(3000);
+    cluster.moveShard(0, 1);
+    cluster.groups.getFirst().clock.stepWallTimeMs(-Duration.ofHours(4).toMillis());
+
+    assertThat(client.cancelTimer(timer, dueMs)).isEqualTo(ErrorCode.TIMER_NOT_FOUND);
   }
 
   @Test

@@ -13,7 +13,8 @@ import java.util.List;
  * @param nextOffsets for each of those queues, the next offset to copy, or {@link #NOT_STARTED}
  * @param mayFreeze whether the source may freeze the shard before it reads
  * @param minHorizonMs the target may have dropped any timer that is due by this time
- * @param maxBytes a page ends with the record that reaches this size
+ * @param maxBytes a page ends with the record that reaches this size. With 0, it only restarts the
+ *     queues whose copies have all been acknowledged, which frees their space
  * @param maxHeldCount the held messages for which the target has memory
  */
 public record ReadShardRequest(

@@ -4,6 +4,7 @@ import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.measurement.HistoryMeter;
+import io.pomelo.broker.retention.measurement.HistorySize;
 import io.pomelo.broker.retention.measurement.PendingSizeMeter;
 import io.pomelo.broker.retention.measurement.TopicHistory;
 import io.pomelo.broker.retention.measurement.TopicSizeScan;
@@ -27,6 +28,13 @@ final class HistoryLimitPass {
   private final PendingSizeMeter pendingSizes;
   private final List<TopicHistory> topics = new ArrayList<>();
   private final Long2LongHashMap limitsByTopicId = new Long2LongHashMap(0);
+
+  /**
+   * Whether a move keeps messages here that belong to no topic's size. All else then counts as
+   * live.
+   */
+  private final boolean hasUnmeasuredQueues;
+
   private int measuredCount;
   private int searchedCount;
   private long floorBytes = -1;
@@ -42,6 +50,7 @@ final class HistoryLimitPass {
     this.context = context;
     this.diskUsage = diskUsage;
     this.pendingSizes = pendingSizes;
+    hasUnmeasuredQueues = queues.getMoves().hasUnexpirableQueues();
     long oldPosition = ages.getCutoff(TopicSizeScan.YOUNG_BACKLOG_MS);
     for (TopicMetadata topic : queues.getMetadata().listTopics()) {
       boolean isExpiryStopped =
@@ -81,9 +90,16 @@ final class HistoryLimitPass {
   }
 
   private long computeFloorBytes() {
+    List<HistorySize> sizes = topics.stream().map(TopicHistory::getSize).toList();
+    long otherLiveBytes = diskUsage.getMeter().getNonRecordBytes() + pendingSizes.getRecordBytes();
+    if (hasUnmeasuredQueues) {
+      otherLiveBytes =
+          Math.max(
+              otherLiveBytes,
+              diskUsage.getRetainedBytes()
+                  - sizes.stream().mapToLong(HistorySize::retainedBytes).sum());
+    }
     return HistoryPolicy.computeFloorBytes(
-        topics.stream().map(TopicHistory::getSize).toList(),
-        diskUsage.getMeter().getNonRecordBytes() + pendingSizes.getRecordBytes(),
-        diskUsage.getGroupCapacity().getCapacityBytes());
+        sizes, otherLiveBytes, diskUsage.getGroupCapacity().getCapacityBytes());
   }
 }
