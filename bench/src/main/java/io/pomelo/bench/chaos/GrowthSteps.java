@@ -14,6 +14,7 @@ import io.pomelo.server.support.Failures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,10 +32,12 @@ final class GrowthSteps implements AutoCloseable {
   private final ChaosCluster cluster;
   private final PomeloClient client;
   private final AdminClient admin;
+  private final Set<String> topicNames;
   private final AtomicLong queueCount = new AtomicLong();
 
   GrowthSteps(ChaosCluster cluster, BenchRun run) {
     this.cluster = cluster;
+    topicNames = Set.copyOf(run.listTopicNames());
     client =
         PomeloClient.builder()
             .servers(cluster.nodes.getServers())
@@ -130,8 +133,9 @@ final class GrowthSteps implements AutoCloseable {
     return queueCount.get();
   }
 
-  private static long countQueues(ClusterMetadata metadata) {
+  private long countQueues(ClusterMetadata metadata) {
     return metadata.listTopics().stream()
+        .filter(topic -> topicNames.contains(topic.name()))
         .flatMap(topic -> topic.listAllRanges().stream())
         .mapToLong(QueueRange::queueCount)
         .sum();

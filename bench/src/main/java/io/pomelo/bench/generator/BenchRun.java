@@ -213,6 +213,11 @@ public final class BenchRun implements AutoCloseable {
     topics.setQueueCount(queueCount);
   }
 
+  /** Returns the topics of the flows, without that of preloaded timers. */
+  public List<String> listTopicNames() {
+    return topics.getNames();
+  }
+
   /** Returns the refused, unknown and unsent messages so far. */
   public long getFailedSendCount() {
     return CountMetric.FAILED_SENDS.stream().mapToLong(context.measurements()::getTotalCount).sum();
