@@ -12,15 +12,15 @@ The product was that of 33cad45b, and of 39f480eb for runs 4 and 5.
 | A key stays in order, also in a replay; no two of its calls overlap, timers included | Held, for all three protocols |
 | A transactional message is delivered if and only if it is committed | Held |
 | A timer is never early, and a cancelled one never arrives | Held |
-| A timer is at most 5 s late | Broken without a fault by a clean close (`growth-clean-close-loses-commit`), at 5.2 s. A Remoting consumer once got one 5.6 s late without a fault. With faults, the runs cannot tell the product's share |
-| Offsets, message ids, timer handles and transaction ids stay valid | Held for deliveries, cancellations and decisions. Broken for lookups by id (`growth-lookup-by-id-misses-message`) |
-| History stays readable | Held for readers, resets and new subscriptions. Broken for searches (`growth-search-omits-messages`) |
-| A clean close, a split or a move duplicates nothing | Broken by a close during a handover (`growth-clean-close-loses-commit`) |
+| A timer is at most 5 s late | Broken without a fault by a clean close ([growth-clean-close-loses-commit](bugs/growth-clean-close-loses-commit.md)), at 5.2 s. A Remoting consumer once got one 5.6 s late without a fault. With faults, the runs cannot tell the product's share |
+| Offsets, message ids, timer handles and transaction ids stay valid | Held for deliveries, cancellations and decisions. Broken for lookups by id ([growth-lookup-by-id-misses-message](bugs/growth-lookup-by-id-misses-message.md)) |
+| History stays readable | Held for readers, resets and new subscriptions. Broken for searches ([growth-search-omits-messages](bugs/growth-search-omits-messages.md)) |
+| A clean close, a split or a move duplicates nothing | Broken by a close during a handover ([growth-clean-close-loses-commit](bugs/growth-clean-close-loses-commit.md)) |
 | No send fails | Held in the runs without faults |
 | `remove-group` finishes with timers a year ahead | Held |
-| `remove-group` waits for no consumer | It does if the backlog does not fit, and then may not resume (`growth-move-stalls-on-expirable-history`) |
+| `remove-group` waits for no consumer | It does if the backlog does not fit, and then may not resume ([growth-move-stalls-on-expirable-history](bugs/growth-move-stalls-on-expirable-history.md)) |
 
-The names are those of files in `bugs/`, which have each bug's current state. `MoveDiskSpaceTest` reproduced the stall in only 2 of 8 runs.
+All four bugs are fixed since. `MoveDiskSpaceTest` reproduced the stall in only 2 of 8 runs.
 
 ## Recorded histories
 

@@ -90,6 +90,18 @@ final class MessageLookup {
                       ? reason
                       : "it has expired, was cancelled or rolled back, or the id is wrong"));
     }
+    return searchGroup(groupId, null)
+        .exceptionally(this::recordFailure)
+        .thenCompose(
+            found -> found.map(CompletableFuture::completedFuture).orElseGet(this::findMessage));
+  }
+
+  /**
+   * A split can change the message's queue between the two requests, so a miss counts only if the
+   * location is still the same.
+   */
+  private CompletableFuture<Optional<MessageDetails>> searchGroup(
+      int groupId, @Nullable MessageLocation searched) {
     return requests
         .sendRequest(
             groupId,
@@ -97,10 +109,16 @@ final class MessageLookup {
                 FrameType.LOCATE_MESSAGE,
                 new LocateMessageRequest(id.position(), id.groupId()),
                 MessageLocation::decode))
-        .thenCompose(location -> searchLocation(groupId, location))
-        .exceptionally(this::recordFailure)
         .thenCompose(
-            found -> found.map(CompletableFuture::completedFuture).orElseGet(this::findMessage));
+            location ->
+                location.equals(searched)
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : searchLocation(groupId, location)
+                        .thenCompose(
+                            found ->
+                                found.isPresent()
+                                    ? CompletableFuture.completedFuture(found)
+                                    : searchGroup(groupId, location)));
   }
 
   private Optional<MessageDetails> recordFailure(Throwable wrapped) {

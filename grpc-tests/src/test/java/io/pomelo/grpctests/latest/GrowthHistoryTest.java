@@ -33,11 +33,7 @@ class GrowthHistoryTest {
   private static final Set<Anomaly> VIOLATIONS =
       EnumSet.complementOf(
           EnumSet.of(
-              Anomaly.DUPLICATE,
-              Anomaly.FAILED_REQUEST,
-              Anomaly.LATE_TIMER,
-              Anomaly.OVERLAP,
-              Anomaly.WRONG_LOOKUP));
+              Anomaly.DUPLICATE, Anomaly.FAILED_REQUEST, Anomaly.LATE_TIMER, Anomaly.OVERLAP));
 
   @Test
   void promisesHoldWhileQueuesAreSplitAndAGroupIsRemovedDuringAFault(@TempDir Path directory)
