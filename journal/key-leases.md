@@ -86,5 +86,5 @@ readers refuse such a topic. A new client or connector never trusts a leader of 
 ## What remains, in order
 
 1. Run the real client of 0.3.0 against splits, moves and sealed queues. Only protocol-level members of that release are tested.
-2. Convert stored seals in `broker.migration`, and then delete `UnconvertedQueues` and `WithheldQueues`.
+2. Delete `UnconvertedQueues` and `WithheldQueues` once no supported release can have stored [sealed queues](seal-migration.md).
 3. Run more growth seeds. Seeds 20,000 to 20,023 pass.

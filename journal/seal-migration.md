@@ -1,11 +1,9 @@
 # Converting the sealed queues of 0.3.0
 
-This is a design from reading. Only the fixture and its test exist; nothing below is built or measured.
-
 ## Problem
 
-At format version 4, a sealed queue still disappears only when it is empty. Until then, `SuccessorGate` withholds whole successors, `ShardCatalog` refuses to split
-the topic, and `ReassignmentDriver` moves no shard. A timer can keep that state for 366 days, and a long retention for longer.
+A sealed queue used to disappear only when it was empty. Until then, `SuccessorGate` withholds whole successors, the topic cannot be split or reset,
+and no shard moves. A timer can keep that state for 366 days, and a long retention for longer.
 
 **Invariant.** At each log position, a subscription reads a key either from its old lineage or from its merged queue. The merged queue has each retained message of the lineage,
 in its key's order, and marks as acknowledged only what was acknowledged.
@@ -18,100 +16,68 @@ in its key's order, and marks as acknowledged only what was acknowledged.
 | A sealed queue still grows, by commits and firings | Its end must be fixed by a command |
 | A message can be *visible* in a successor while its key's transaction is open in a predecessor | Concatenation alone would deliver it before the half message |
 | A subscription has a watermark and up to 1,024 ranges in each queue of a lineage | Their union can exceed the limit |
-| A transaction can have keys that now belong to different groups | It cannot move whole |
 
-## Decision: gather, then merge
+## Decision: gather, then merge in place
 
-1. **Gather.** An ordinary move brings each sealed queue, still sealed, to the group that owns its hashes. It has one source and one decision, and `broker.move` already carries timers,
-   transactions, progress, ids and history. A sealed queue that spans shards is first split at their boundaries.
-2. **Merge.** The lineage is now in one log. The group copies it into hidden queues, one for each open queue, and switches in one command. Timers and transactions stay where they are.
+A move brings each sealed queue to the group that has its hashes ([seal-gather.md](seal-gather.md)). That group then merges by itself: it copies the *index entries* of the lineage into a new prefix of each
+open queue, and switches in one command. The commands and the result are in [docs/formats/queue-merge.md](../docs/formats/queue-merge.md).
 
-A lineage that never left its group needs only the merge. The unit of a merge is one topic in one shard, and a group runs one at a time.
+The first design, from reading, copied the records into new queues under a pending merge in the metadata. Each of its parts turned out to be avoidable:
 
-## States
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who decides | The group. The controller only removes the ranges that it reports, as it removed empty ones | A pending merge in the metadata: new queue ids, a pure function for the decision, two controller steps, and new ordinals for Remoting |
+| What is copied | Index entries, as an imported part, whose visible positions are synthetic anyway | Records: twice the topic's disk space, and an origin for each id. The first design had rejected entries because visible positions must ascend |
+| The open queue's new messages | They stay in its own index, and are renumbered at the switch. The prefix takes the positions just below `BEGIN_MERGE` | A last page under a freeze, which delays all sends of the group |
+| A decision during the copy | It makes the merge start again. A sealed queue gains no transaction, so that ends | Blocking the key until the switch needs FIFO entries without a transaction, and delays a commit for the whole copy |
+| Expiry during the copy | Paused for the topic, and a stalled copy is cancelled after 10 s | Pinning the copied records: a page that is read before an expiry and applied after it names deleted ones |
+| The last commits of a consumer | Its key lease has the offset mapping | Draining all consumers first: one slow call would pause the topic. Dropping the commits repeats messages |
+| An orderly Remoting consumer in a sealed backlog | The merge waits | A fence, as after a split, ends with its parent's queue |
+| Offsets | Old offset plus a constant for each segment | Dense or interleaved by time: progress could be mapped only by reading records in apply |
+| Successors sharing one copy | Each has its own, with gaps | `KeyFilter` applies to all parts of a queue. A filter for the parent's hashes would hide the messages that a selector sent to the successor |
+| History | Copied | Only the backlog: a reset or a new subscription would lose it |
 
-| Step | Controller | Owner of the shard | Other group with sealed queues |
-|---|---|---|---|
-| 0 Waiting | Until all groups report version 4, and no unconfirmed seal or inheritance remains | | |
-| 1 Cut | `ShardStep` `SPLIT_SEALED` | | `QueueSplit`; the children are sealed |
-| 2 Gathering | Publishes a `ShardMove` that maps only sealed queues and changes no owner. `MoveTracker` follows it until the history is copied | `IMPORT_PAGE`, `LEARN_DECISION` | `BEGIN_EXPORT`, `FREEZE_SHARD`, `DECIDE_MOVE` |
-| 3 Merging | `BEGIN_MERGE` reserves memory and ids, and publishes the pending merge | Applying that metadata opens the hidden queues and logs the *cut*. Then `MERGE_PAGE`, under `ImportThrottle` | |
-| 4 Merged | | `FINISH_MERGE`, the only decision | |
-| 5 Published | `END_MERGE`, on the group's report: the new ranges replace the sealed and the open ones | Deletes the old queues | |
-
-The **cut** stores each sealed queue's start and end offsets, and the *deferred keys*: those with a half or held message in a sealed queue. From the cut on,
-a timer of a sealed queue fires into the open queue of its key, which is allowed because 0.3.0 never ordered it with the successor. Nothing in the lineage expires during a merge.
-
-`MERGE_PAGE` has the records, encoded again with `RecordOrigin`, and the cursor before and after it. Apply ignores a page whose first cursor is not the stored one.
-`FINISH_MERGE` is proposed once the rest fits in one page. The leader delays sends, decisions and firing from reading that rest until the command is applied, as in a freeze.
-Apply refuses the command if an old queue's end has changed since.
-
-## What carries over
-
-| State | How |
-|---|---|
-| Order | A merged queue is a sequence of *segments*: each overlapping sealed queue by ascending `sealedVersion`, then the open queue, then the deferred messages |
-| Offsets | In a segment, new offset = old offset + a constant. Another queue's key and a deferred message leave an absent entry, as after a split. The first offset is above every end offset of the lineage, so a client with its own offsets gets duplicates and no gap. |
-| Queue numbers | The merged queue takes the open queue's number, so selectors keep their order. Keyless messages of a sealed queue go to the first overlapping queue |
-| Progress | `FINISH_MERGE` shifts each watermark and range by its segment's constant, and unites them. It reads no record, so commits and resets during the copy need no handling. Above 1,024 ranges it drops the highest, which causes duplicates and no gap. A subscription that lacks a sealed queue starts where `HandoverRead` would report |
-| Running calls | The switch revokes the old queues as a split does, and their key leases pass to the merged queue |
-| Deferred keys | Their messages after the cut and in later generations are copied last, in generation order. If the transaction is still open at the switch, they are staged (`stageRecord`) and join its FIFO as held messages. An unordered subscription that had acknowledged one receives it again |
-| Transactions | Their ids do not change. Half and held messages find the merged queue by key hash. The FIFOs of one key in several generations are joined, oldest first, under one `OrderKey` |
-| Timers | Their handles do not change. `QueueLineages` maps each old queue id to the merged queues, so no timer is copied in the merge |
-| Message ids | `RecordOrigin` and the table of original ids, as for a move |
-| Times | `visibleAtMs` is the running maximum of the original times, so that a reset to a time never skips and retention never expires early |
-| Producer sequences | They belong to the group's sessions, and stay. A send that names the old open queue is routed by key hash |
+If the predecessors have only timers, as is usual once the retention has passed, nothing is copied and no offset changes.
 
 ## Interactions
 
-Each row needs a test.
+The tests are in `SealedQueueMergeTest`, unless they are named otherwise. `GatherTest` checks random histories through both halves, and `SealedQueuesDataTest` the data of the real release.
 
-| The conversion meets | Result |
-|---|---|
-| A crash or failover of a group | The cut, the cursor and the hidden queues are replicated, so the new leader continues. Before `FINISH_MERGE` the old queues are complete; after it, only the merged ones are used |
-| A failover of the controller | Each step follows from metadata and reports. Between steps 4 and 5, a pure function applies the pending merge to the metadata, as for a move |
-| A split or a move | They wait, as they do now |
-| A reset | Before the switch it changes the old progress. One that was planned before and arrives after is refused by its layout version |
-| A transaction that spans shards | It delays that gather until its decision, and `cluster progress` names it. It does not delay a merge |
-| A topic's deletion | It removes the pending merge and the hidden queues |
-| A restore | A gather follows the rules of moves. A group that is restored to before a published merge must still merge locally, so the published metadata keeps the old ranges until no backup can need them |
-| A full disk or memory limit | The copy pauses and reports why, and the old queues serve. A merge needs free space for one topic's part of one shard |
-| A mixed-version cluster | Nothing starts |
-| 0.3.0 and stock clients | They see new queue ids, as after a move. An old receipt fails, and its message is delivered again |
+| The merge meets | Result | Test |
+|---|---|---|
+| A crash or failover | The cursor and the staged prefixes are replicated | `mergeContinuesAfterACrashAtEachCommand`, `randomTrafficDuringTheMergeKeepsTheKeyOrder` |
+| A split or a move | They wait. Afterward, a record's redirection continues in the successor's lineage | `mergedQueueIsSplitAndMovedWithItsTimersAndTransactions` |
+| A reset | Progress is read only at the switch. An offset from before it replays the queue | `resetDuringTheCopyCounts` |
+| An open transaction | Its key's later messages are deferred, within a limit | `openTransactionsPrecedeTheLaterMessagesOfTheirKeys`, `decisionAtAnyPageKeepsTheKeyOrder`, `mergeWaitsForADecisionIfTooManyMessagesWouldBeHeld` |
+| A pending timer | It fires into its key's open queue, and its handle cancels it | `timersFireIntoTheirKeysQueuesDuringAndAfterTheMerge` |
+| Retention, searches and ids | By the original times | `historyExpiresByItsOriginalAgeAndBacklogStays`, `idsAndTimesFindMergedMessages` |
+| Compaction | A scan of the live records that a switch overtakes runs again | `scanOfLiveRecordsThatAMergeOvertakesMissesNone` |
+| A topic's deletion | It ends the merge, and the redirection with the last held message | `deletionOfTheTopicFreesAllStateOfTheMerge` |
+| A restore of one group | It merges before it applies the metadata that lacks its sealed queues | `GatherTest#groupThatIsRestoredToBeforeTheConversionMergesItsOwnKeys` |
+| A full disk | The merge waits or is cancelled, and the old queues serve | `mergeWaitsForDiskSpaceWhileTheOldQueuesServe`, `stalledMergeLetsMessagesExpireAndStartsAgain` |
+| A mixed-version cluster | Nothing starts, and no empty sealed queue is removed | `nothingIsMergedUntilTheWholeClusterHasFormatVersion4` |
+| A native consumer | A running call keeps its key, and its commit counts | `runningCallKeepsItsKeyAndItsLateCommitCounts` |
+| A consumer of 0.3.0 | It sees a revocation. The sealed queue stays until it has released it | `memberOfRelease03ReleasesASealedQueueWithItsProgress` |
+| A Remoting consumer | It is moved to the merged progress | `orderlyConsumerDelaysTheMergeUntilItHasFinishedItsSealedQueue` |
 
-## Options rejected
+## What failed
 
-| Option | Why not |
-|---|---|
-| Wait until the sealed queues are empty | That is the present state |
-| Merge from all sources at once | A two-phase commit: a source could no longer thaw by itself, and its timers would wait for another group |
-| Make the sealed queues the open queue's remote prefix | The open queue already uses those offsets, and a prefix must be immutable, while commits still arrive |
-| Copy only index entries | Visible positions must ascend with offsets, and gathered records are later in the log than the open queue's |
-| Interleave the queues by time, or number the messages densely | Progress could then be mapped only by reading records in apply, and interleaving turns a watermark into unbounded ranges |
-| Copy only the backlog | A reset or a new subscription would lose history |
+- A search by time missed merged messages. Where the log has no exact time, an entry takes that of its timeline span, and a late timer of a sealed queue raises the times of all that follow it.
+  A move compares the time with the record, which a merge does not read. Such entries are now marked as late.
+- By reading: a restored source that skipped a gather kept its transactions, and would have answered their decisions itself. The removal of a sealed queue now counts as a handover, unless all its keys were merged.
 
-## Steps
+## What still knows of seals
 
-1. Metadata: the pending merge, its pure function, and the controller's `BEGIN_MERGE` and `END_MERGE`.
-2. The segment table and the progress mapping, as pure classes in `broker.migration`, with property tests.
-3. The cut, `MERGE_PAGE` and `FINISH_MERGE`, reusing `HiddenQueues`, `BacklogRead` and `importPage`. Test one group with a crash after each command.
-4. Timers by lineage, deferred keys and joined FIFOs.
-5. Gather: `SPLIT_SEALED`, and a move that selects its state by queue id instead of by shard.
-6. Remove the mark from `SealedQueuesDataTest#noSealedQueueRemains`. Its other tests then run on converted data. Add kills during the conversion, and a rolling upgrade under load.
-7. Start simulator seeds from sealed data, and document the commands and the disk space in docs/formats and the upgrade steps.
+Sealed data must be served, and a log of version 3 replayed, until no supported release can have stored them. So these stay outside `broker.migration`: the metadata's sealed ranges, `QueueSeals`,
+`HalfMessageRelocator`, `SealedQueueHolds`, the sealed slots of `TopicQueues`, `LayoutGuard`, the expiry delays, and the checks in the connector. None has an effect on a converted topic.
+The scan for empty sealed queues is deleted.
 
-## To check first
+## What remains
 
-- `QueueLineages` and `OrderKey` were made for one parent with several children. A merge gives a child several parents.
-- Imported backlog takes its visible position from the import. Merged history must expire by `visibleAtMs` instead, or its retention starts again.
-- Deferred messages follow the open queue's end, so they are part of the last page, and count against the limits of held messages. If they do not fit, the merge waits for the decision.
-- An absent entry must not count as unacknowledged, or the gaps between segments use up ranges.
-- "Until no backup can need them" has no bound yet. The alternative is to refuse such a restore of a single group, with a clear error.
-
-## The fixture
-
-`integration-tests/src/test/create-sealed-queues-fixture` runs 0.3.0: 2 queues, a split to 4, a move to a second group, and a split to 8. That leaves 10 sealed queues in three generations.
-Each generation has visible messages, 4 timers a year ahead, and 4 open transactions with messages behind them in that and each later generation.
-`audit` has read nothing. `billing`, `stock` and `shipping` stop inside generations 0, 1 and 3, and `billing` has three acknowledged ranges from `dead-letter add`.
-
-It lacks a failing key, a transaction with several keys, keyless messages, timers that fired after a seal, a second co-located topic, `transaction-order=commit`, and compacted files.
+1. A reader or a broadcast consumer reads all retained messages of a renumbered queue again. Only the client knows whether it had finished the predecessors.
+2. A timer that fired into a sealed queue raises the times of the later segments, so a reset to an earlier time replays them whole, and they expire late.
+3. From reading: `message get` misses a timer of a sealed queue that has fired between the redirection and the switch, until the switch.
+4. From reading: a merged dead-letter queue with several successors has gaps, which nobody resolves; see [queue-history.md](queue-history.md).
+5. A merge after a restore defers any number of messages, since no client can decide their transactions meanwhile.
+6. A redirection stays until its successors leave the group, at 160 bytes for each sealed queue.
+7. The copy's speed is not measured, and the simulator has no seeds that start from sealed data.

@@ -21,7 +21,7 @@ progress and the attempts of stock sends.
 | Ids | An imported record is encoded again, with the target's queue id and one reserved property: its first group, its first record id and the time at which it became visible. It is then an ordinary record for compaction, repair and timer bodies | shard-moves.md |
 | Producer sequences | They stay in the source. A producer sends nothing of a key to the target while a send of that key to the source is unanswered, and the source answers retries from its own session | shard-moves.md |
 | Consumers | A split or move revokes the queue, and its progress is copied to each child or to the target. A member releases a queue at once, and keeps the keys of its running calls leased | key-leases.md |
-| Stored seals | Only the package `broker.migration` knows of them. Below format version 4 it applies the old commands, and withholds a successor from a subscription that has not finished its predecessors. At version 4 it merges each lineage | seal-migration.md |
+| Stored seals | The package `broker.migration` serves them. Below format version 4 it applies the old commands, and withholds a successor from a subscription that has not finished its predecessors. At version 4 it merges each lineage | seal-migration.md |
 
 ## States of a move
 

@@ -13,12 +13,6 @@ import org.jspecify.annotations.Nullable;
  * least once. One that has just fired may be reported too.
  */
 public final class TimerTargetScan {
-  /** Receives timers in any order. */
-  @FunctionalInterface
-  public interface Visitor {
-    void visitTimer(int targetQueueId, long dueMs);
-  }
-
   /** Receives the disk space of the timer whose record is, or was, at {@code position}. */
   @FunctionalInterface
   public interface SizeVisitor {
@@ -41,19 +35,10 @@ public final class TimerTargetScan {
   }
 
   /**
-   * Runs one step.
+   * Runs one step. It reports the disk space of each live timer that is due after {@code timeMs},
+   * and of the events that a dead one keeps.
    *
    * @throws IOException if events are unreadable; the scan cannot continue
-   */
-  public ScanStatus advanceScan(Visitor visitor) throws IOException {
-    return visitEvents(
-        (events, index, dueMs) ->
-            visitor.visitTimer(ScheduleEvents.getTargetQueueId(events.getAttribute(index)), dueMs));
-  }
-
-  /**
-   * Like {@link #advanceScan}, but reports the disk space of each live timer that is due after
-   * {@code timeMs}, and of the events that a dead one keeps.
    */
   public ScanStatus advanceRecordScan(long timeMs, SizeVisitor visitor) throws IOException {
     return visitEvents(
