@@ -153,14 +153,22 @@ final class MessageLookup {
       int queueId = queues.resolveQueue(namedQueueId, position, keyHash);
       TopicMetadata topic = queues.findTopic(queueId);
       if (isPlausible && topic != null) {
-        sendLocation(
-            topic,
-            new MessageLocation(
-                queueId,
-                deliverAtMs,
-                hasListedCopies
-                    ? new MessageLocation.Imported(context.recordIds().toId(position))
-                    : null));
+        int timerQueueId =
+            deliverAtMs == MessageRecord.NOT_DELAYED
+                ? queueId
+                : queues.resolveTimerQueue(namedQueueId, position, keyHash);
+        if (timerQueueId == queueId) {
+          sendQueue(topic, queueId);
+        } else {
+          // During a merge, a timer is in its old queue only if it fired before the redirection.
+          new EntrySearch(
+                  indexStore,
+                  queueId,
+                  position,
+                  isFound -> sendQueue(topic, isFound ? queueId : timerQueueId),
+                  MessageLookup.this::sendFailure)
+              .startSearch(isImported ? 0 : findVisibleStart());
+        }
         return;
       }
       reason = "the id is wrong, or its topic was deleted";
@@ -187,6 +195,24 @@ final class MessageLookup {
       }
     }
 
+    private void sendQueue(TopicMetadata topic, int queueId) {
+      sendLocation(
+          topic,
+          new MessageLocation(
+              queueId,
+              deliverAtMs,
+              hasListedCopies
+                  ? new MessageLocation.Imported(context.recordIds().toId(position))
+                  : null));
+    }
+
+    /** Returns a lower bound of the visible position of a record that is not imported. */
+    private long findVisibleStart() {
+      return Math.max(
+          position - Limits.MAX_COMMAND_BYTES,
+          queues.getTimeline().findPositionByTime(deliverAtMs - QueueSearch.MAX_TIMESTAMP_LAG_MS));
+    }
+
     private void searchNextQueue() {
       GivenUpQueue queue = givenUpQueues.poll();
       if (queue == null) {
@@ -194,16 +220,11 @@ final class MessageLookup {
       } else if (isImported) {
         scanQueue(queue, 0);
       } else {
-        long visibleStart =
-            Math.max(
-                position - Limits.MAX_COMMAND_BYTES,
-                queues
-                    .getTimeline()
-                    .findPositionByTime(deliverAtMs - QueueSearch.MAX_TIMESTAMP_LAG_MS));
+
         OffsetSearch.findOffset(
             indexStore,
             queue.layoutId(),
-            visibleStart,
+            findVisibleStart(),
             offset -> scanQueue(queue, offset),
             MessageLookup.this::sendFailure);
       }

@@ -428,16 +428,33 @@ class SealedQueueMergeTest {
   }
 
   @Test
+  void idsFindTheTimersThatFireBeforeAndDuringTheCopy() {
+    long earlyId = topic.producer.send(topic.createMessage("k1").withDeliverAtMs(getNowMs()));
+    long lateId = topic.producer.send(topic.createMessage("k1").withDeliverAtMs(getNowMs() + 150));
+    topic.cluster.advanceMs(50);
+    fillGenerations(1);
+    topic.beginSlowMerge();
+    advanceToTimers(100);
+
+    assertThat(topic.isMerged()).isFalse();
+    assertThat(locateMessage(earlyId).queueId()).isZero();
+    assertThat(locateMessage(lateId).queueId()).isEqualTo(topic.findOpenQueue("k1").queueId());
+  }
+
+  @Test
   void searchByTimeFindsAMessageThatFollowsALateTimer() {
     long startMs = getNowMs();
     topic.producer.send(topic.createMessage("k1").withDeliverAtMs(startMs + HOUR_MS));
     topic.sealQueues(1);
+    topic.sendMessage("k2");
+    advanceToNextSpan(0);
     topic.sendMessage("k1");
+    advanceToNextSpan(0);
     advanceToTimers(HOUR_MS);
     topic.convert();
 
     assertThat(topic.reads.searchBodies(topic.findOpenQueue("k1"), "k1", startMs, startMs + 1))
-        .containsExactly("k1-1");
+        .containsExactly("k1-2");
   }
 
   @Test
