@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.CancelResult;
 import io.pomelo.client.Consumer;
+import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.PomeloClient;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 
 /** The contents file of an archive with sealed queues, and the checks of a cluster against it. */
 final class SealedFixture {
@@ -95,16 +97,28 @@ final class SealedFixture {
 
   /** Checks that {@code group} receives exactly what it has not acknowledged, in key order. */
   void checkDeliveries(String group) {
+    checkDeliveries(
+        client.newConsumer(group),
+        group,
+        message -> !message.acknowledgingGroups().contains(group));
+  }
+
+  /** Checks that {@code consumer} receives all messages, in key order. */
+  void checkReplay(ConsumerBuilder consumer) {
+    checkDeliveries(consumer, "a replay", _ -> true);
+  }
+
+  private void checkDeliveries(
+      ConsumerBuilder consumer, String name, Predicate<StoredMessage> isExpected) {
     Map<List<String>, List<Delivery>> expectedByScope =
         messages.stream()
             .filter(message -> !message.kind().equals("timer"))
-            .filter(message -> !message.acknowledgingGroups().contains(group))
+            .filter(isExpected)
             .map(StoredMessage::delivery)
             .collect(groupingBy(Delivery::getOrderScope));
     List<Delivery> deliveries = new CopyOnWriteArrayList<>();
     try (Consumer _ =
-        client
-            .newConsumer(group)
+        consumer
             .topics(listTopics().toArray(String[]::new))
             .ordered()
             .start(message -> recordDelivery(message, deliveries))) {
@@ -113,7 +127,7 @@ final class SealedFixture {
           .untilAsserted(
               () ->
                   assertThat(deliveries.stream().collect(groupingBy(Delivery::getOrderScope)))
-                      .as("deliveries to %s", group)
+                      .as("deliveries to %s", name)
                       .isEqualTo(expectedByScope));
     }
   }

@@ -1,6 +1,8 @@
 package io.pomelo.integration;
 
+import io.pomelo.client.ConsumerGroupAdmin;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.client.ResetTarget;
 import io.pomelo.server.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,5 +70,20 @@ class SealedQueuesDataTest {
     fixture.commitTransactions();
 
     GROUPS.forEach(fixture::checkDeliveries);
+  }
+
+  @Test
+  @Order(5)
+  void resetReplaysAllGenerationsInKeyOrder() {
+    ConsumerGroupAdmin groups = client.newAdminClient().getConsumerGroups();
+    groups.applyReset(groups.planReset("shipping", "orders", ResetTarget.toEarliest()));
+
+    fixture.checkReplay(client.newConsumer("shipping"));
+  }
+
+  @Test
+  @Order(6)
+  void orderedReaderGetsAllGenerationsInKeyOrder() {
+    fixture.checkReplay(client.newReader());
   }
 }

@@ -451,6 +451,7 @@ class SealedQueueMergeTest {
     topic.sendMessage("k1");
     advanceToNextSpan(0);
     advanceToTimers(HOUR_MS);
+    advanceToNextSpan(0);
     topic.convert();
 
     assertThat(topic.reads.searchBodies(topic.findOpenQueue("k1"), "k1", startMs, startMs + 1))
