@@ -75,3 +75,22 @@ undeliverable letter changes nothing. Apply compares each original's position wi
 | Full disk | Fences its session and fails, because waiting would block the reset that frees the disk |
 | Restore or promotion of the controller | Fails. A source is acknowledged only after its delivery, so nothing is lost |
 | Sealed queues, mixed versions | Refused |
+
+## What was deleted, and what stays
+
+The client's two drivers are gone, and so are the brokers' handlers of `SUSPEND_ASSIGNMENTS` and `RESET_QUEUE`. Their commands are still applied, for old logs
+and for `StartAligner`. `CHANGE_PROGRESS` and `ChangeFence` stay: the deletion of a subscription uses the fence, and a client of 0.3.0 can
+still unblock a key during a rolling upgrade. A step of the controller advances the fence, so no late request of such a client undoes it.
+
+## Wrong guess
+
+The first fault tests injected their fault from the test's thread, once a condition held. The simulator evaluates conditions only between batches of events,
+by which time two steps of a reset had ended. The faults are now scheduled from the observer of the request itself.
+
+## Remaining work
+
+- A reset or a dead-letter move cannot be cancelled. One that waits for a broker group delays the later ones of its consumer group.
+- A replacement does not tell the old node that it was replaced, and the random simulator runs start no replacement.
+- A rollback reaches a broker group through its leader. A group that loses its majority after the publication needs `cluster promote-survivor`, as before.
+- Copies are sent one at a time, with four commits each.
+- Delete `CHANGE_PROGRESS` together with the support for clients of 0.3.0.

@@ -450,3 +450,4 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | `StaleChangeScenarioTest#staleAcknowledgementLosesNoRedeliveredLetter` | The late request is the controller's `RUN_PROGRESS_STEP` instead of the client's `CHANGE_PROGRESS` |
 | `MoveServiceTest#sendWaitsForTheHandoverAndIsToldTheMove` | A freeze now rejects its shard's sends instead of delaying all. `#sendAfterTheHandoverIsToldTheMove` has the same assertions for a send after the decision, and `#freezeRejectsOnlyTheSendsOfItsShard` covers one before it |
 | `MoveHistory#cancelTimer` | Seed 353 repeats a successful cancellation after a purge and a compaction, and gets the documented `TIMEOUT`. That is now accepted if the first result was a success and the log no longer has the record |
+| `SuspensionTest`, `RequestFuzzTest` | Brokers no longer serve `SUSPEND_ASSIGNMENTS` and `RESET_QUEUE`. The test logs the command as a leader of 0.3.0 does, with the same assertions, and the fuzzer's script has the requests of operations instead of `RESET_QUEUE` |

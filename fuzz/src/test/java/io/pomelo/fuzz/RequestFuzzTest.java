@@ -46,7 +46,6 @@ import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.LocateMessageRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.ReportFailuresRequest;
-import io.pomelo.protocol.inspection.ResetQueueRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionPageRequest;
 import io.pomelo.protocol.inspection.SuspendAssignmentsRequest;
@@ -56,9 +55,14 @@ import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.ResetSubscriptionRequest;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TransactionOrder;
 import io.pomelo.protocol.metadata.WatchMetadataRequest;
+import io.pomelo.protocol.operation.DescribeOperationsRequest;
+import io.pomelo.protocol.operation.ProgressStepRequest;
+import io.pomelo.protocol.operation.StepId;
 import io.pomelo.protocol.producer.CloseSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.protocol.record.MessageRecord;
@@ -273,6 +277,8 @@ class RequestFuzzTest {
                 FrameType.CHANGE_PROGRESS,
                 new ChangeProgressRequest(
                     subscription, true, action, List.of(new QueueOffset(0, 0))));
+    ChangeProgressRequest reset =
+        new ChangeProgressRequest(subscription, true, Action.RESET, List.of(new QueueOffset(0, 1)));
     return encodeSteps(
         createStep(
             FrameType.REPORT_FAILURES,
@@ -286,14 +292,19 @@ class RequestFuzzTest {
         createStep(FrameType.CHECK_ADDRESSEE, subscription),
         createStep(
             FrameType.SUSPEND_ASSIGNMENTS, new SuspendAssignmentsRequest(subscription, 1, true)),
+        createStep(FrameType.CHECK_PROGRESS_CHANGE, reset),
         createStep(
-            FrameType.RESET_QUEUE,
-            new ResetQueueRequest(
-                subscription,
-                new QueueOffset(0, 1),
-                List.of(0),
-                ChangeProgressRequest.ANY_LAYOUT,
-                /* isDryRun= */ false)),
+            FrameType.RUN_PROGRESS_STEP, new ProgressStepRequest(new StepId(0, 1, 1), reset)),
+        createStep(
+            FrameType.RESET_SUBSCRIPTION,
+            new ResetSubscriptionRequest(
+                new UUID(0, 7),
+                subscription.consumerGroup(),
+                "orders",
+                subscription.topicId(),
+                0,
+                List.of(new ResetSubscriptionRequest.Target(HashRange.ALL, 0)))),
+        createStep(FrameType.DESCRIBE_OPERATIONS, new DescribeOperationsRequest(0, "")),
         createStep(RequestScript.APPLY_COMMANDS),
         createStep(FrameType.LIST_SUBSCRIPTIONS, new ListSubscriptionsRequest("", Cursor.START)),
         createStep(

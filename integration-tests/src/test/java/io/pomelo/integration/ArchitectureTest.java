@@ -6,19 +6,24 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass.Predicates;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaFieldAccess;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.client.Producer;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.frame.FrameType;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -128,6 +133,58 @@ class ArchitectureTest {
         .orShould()
         .accessField(Clock.class, "SYSTEM")
         .check(CLASSES);
+  }
+
+  /**
+   * An operation that changes several broker groups or nodes is a record in the controller. Only
+   * bootstrap, restore and promotion run without one, from {@code server.admin} and {@code
+   * server.backup}.
+   */
+  @Test
+  void commandLineAndClientRunNoMultiStepClusterOperation() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages("cli client server.admin server.backup"))
+        .should()
+        .accessFieldWhere(
+            accessesFrameType(
+                FrameType.CHANGE_PROGRESS,
+                FrameType.RUN_PROGRESS_STEP,
+                FrameType.RESET_QUEUE,
+                FrameType.SUSPEND_ASSIGNMENTS,
+                FrameType.RESERVE_QUEUES,
+                FrameType.READ_SHARD,
+                FrameType.DECIDE_MOVE))
+        .check(CLASSES);
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages("cli client"))
+        .should()
+        .accessFieldWhere(
+            accessesFrameType(
+                FrameType.BOOTSTRAP, FrameType.FORCE_MEMBERSHIP, FrameType.UPDATE_NODE))
+        .check(CLASSES);
+    // A copy that an operator's command sent itself would be the first of two steps.
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages("cli.admin cli.inspect client.admin client.inspection"))
+        .should()
+        .callMethodWhere(
+            DescribedPredicate.describe(
+                "the target sends a message",
+                call ->
+                    call.getTargetOwner().isAssignableTo(Producer.class)
+                        && call.getName().startsWith("send")))
+        .check(CLASSES);
+  }
+
+  private static DescribedPredicate<JavaFieldAccess> accessesFrameType(FrameType... types) {
+    List<String> names = Stream.of(types).map(FrameType::name).toList();
+    return DescribedPredicate.describe(
+        "the target is one of the frame types " + names,
+        access ->
+            access.getTargetOwner().isEquivalentTo(FrameType.class)
+                && names.contains(access.getName()));
   }
 
   private static String[] toPackages(String modules) {

@@ -32,7 +32,6 @@ public final class SubscriptionMover implements MoveParticipant, BrokerComponent
           FrameType.RESOLVE_PULL,
           FrameType.CHANGE_PROGRESS,
           FrameType.RUN_PROGRESS_STEP,
-          FrameType.RESET_QUEUE,
           FrameType.DELETE_SUBSCRIPTION);
 
   private final BrokerContext context;

@@ -74,8 +74,7 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
     skippedCalls = new SkippedCalls(context.clock(), state);
     expiryHolds = new SealedHoldMonitor(context, queues, /* includesAllSealedQueues= */ false);
     startHolds = new SealedHoldMonitor(context, queues, /* includesAllSealedQueues= */ true);
-    new KeyReplayService(context.proposer(), state, consumers.getEditor())
-        .registerHandlers(context.dispatcher());
+    new ProgressReplacer(state, consumers.getEditor()).registerHandlers(context.dispatcher());
     new HandoverService(context, state, transactions, successors, startAligner, skippedCalls)
         .registerHandlers();
     merges =

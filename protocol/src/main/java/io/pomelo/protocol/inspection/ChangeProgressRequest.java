@@ -112,11 +112,6 @@ public record ChangeProgressRequest(
         hasLayoutVersion ? source.readLong() : ANY_LAYOUT);
   }
 
-  @Override
-  public void encode(ByteBuf target) {
-    encode(target, /* includesDefaults= */ false);
-  }
-
   /** Reads what {@link #encodeNested} wrote. */
   public static ChangeProgressRequest decodeNested(ByteBuf source) {
     return decode(source.readSlice(Wire.readCount(source)));
@@ -129,12 +124,13 @@ public record ChangeProgressRequest(
     Wire.writeBytes(target, ByteBufUtil.getBytes(nested));
   }
 
-  void encode(ByteBuf target, boolean includesDefaults) {
+  @Override
+  public void encode(ByteBuf target) {
     subscription.encode(target);
     target.writeBoolean(createsSubscription);
     EnumCodec.writeConstant(target, action);
     Wire.writeList(target, offsets);
-    boolean hasLayoutVersion = includesDefaults || layoutVersion != ANY_LAYOUT;
+    boolean hasLayoutVersion = layoutVersion != ANY_LAYOUT;
     boolean hasCheckedOffsets = !checkedOffsets.isEmpty() || hasLayoutVersion;
     if (acceptedAtMs != ALWAYS_ACCEPTED || hasCheckedOffsets) {
       target.writeLong(acceptedAtMs);

@@ -4,9 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 
 /**
- * The response to GET_FENCING_TOKEN. A CHANGE_PROGRESS, RESET_QUEUE or DELETE_SUBSCRIPTION request
- * that ends with it gets STALE_EPOCH if the leader has changed, or has received another change of
- * one of the same queues, since.
+ * The response to GET_FENCING_TOKEN. A CHANGE_PROGRESS or DELETE_SUBSCRIPTION request that ends
+ * with it gets STALE_EPOCH if the leader has changed, or has received another change of one of the
+ * same queues, since.
  *
  * @param leadershipId changes with each term of leadership
  * @param changeCount the number of changes that the leader had received
@@ -21,14 +21,10 @@ public record FencingToken(long leadershipId, long changeCount) implements Encod
     target.writeLong(leadershipId).writeLong(changeCount);
   }
 
-  /** Returns {@code request} with all of its optional fields, followed by this token. */
+  /** Returns {@code request}, followed by this token. */
   public Encodable appendTo(Encodable request) {
     return target -> {
-      if (request instanceof ChangeProgressRequest change) {
-        change.encode(target, /* includesDefaults= */ true);
-      } else {
-        request.encode(target);
-      }
+      request.encode(target);
       encode(target);
     };
   }

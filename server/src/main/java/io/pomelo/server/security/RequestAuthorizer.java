@@ -35,10 +35,8 @@ import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.ReportFailuresRequest;
-import io.pomelo.protocol.inspection.ResetQueueRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionPageRequest;
-import io.pomelo.protocol.inspection.SuspendAssignmentsRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
@@ -224,10 +222,7 @@ public final class RequestAuthorizer {
               page -> checkGroupVisible(page.subscription().consumerGroup()));
       case CHANGE_PROGRESS, CHECK_PROGRESS_CHANGE ->
           checkProgressChange(source -> ChangeProgressRequest.decode(source).subscription());
-      case SUSPEND_ASSIGNMENTS ->
-          checkProgressChange(source -> SuspendAssignmentsRequest.decode(source).subscription());
-      case RESET_QUEUE ->
-          checkProgressChange(source -> ResetQueueRequest.decode(source).subscription());
+      case SUSPEND_ASSIGNMENTS, RESET_QUEUE -> checkProgressChange(SubscriptionId::decode);
       case GET_FENCING_TOKEN, CHECK_ADDRESSEE ->
           checkBody(SubscriptionId::decode, this::checkFencingToken);
       case DELETE_SUBSCRIPTION ->

@@ -52,7 +52,6 @@ import io.pomelo.protocol.growth.CompleteHandoversRequest;
 import io.pomelo.protocol.growth.DescribeHandoverRequest;
 import io.pomelo.protocol.growth.DescribeLoadRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
-import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
@@ -60,7 +59,6 @@ import io.pomelo.protocol.inspection.LocateMessageRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.inspection.ReportFailuresRequest;
-import io.pomelo.protocol.inspection.ResetQueueRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionPageRequest;
 import io.pomelo.protocol.inspection.SuspendAssignmentsRequest;
@@ -523,14 +521,7 @@ class AuthorizationTest {
             subscription, false, ChangeProgressRequest.Action.RESET, List.of()));
     bodies.put(
         FrameType.SUSPEND_ASSIGNMENTS, new SuspendAssignmentsRequest(subscription, 1, false));
-    bodies.put(
-        FrameType.RESET_QUEUE,
-        new ResetQueueRequest(
-            subscription,
-            new QueueOffset(queueId, 0),
-            List.of(),
-            ChangeProgressRequest.ANY_LAYOUT,
-            /* isDryRun= */ false));
+    bodies.put(FrameType.RESET_QUEUE, subscription);
     bodies.put(FrameType.GET_FENCING_TOKEN, subscription);
     bodies.put(FrameType.CHECK_ADDRESSEE, subscription);
     bodies.put(

@@ -80,10 +80,6 @@ public final class SubscriptionEditor {
     dispatcher.registerCommandHandler(CommandType.DELETE_SUBSCRIPTION, this::applyDeletion);
   }
 
-  public ChangeFence getFence() {
-    return fence;
-  }
-
   /** Refuses late attempts of a deletion, or of a change by a client of release 0.3. */
   void fenceEarlierRequests(ChangeProgressRequest change) {
     var _ =

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.consumer.TestMember;
-import io.pomelo.protocol.Wire;
+import io.pomelo.broker.core.CommandType;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SuspendAssignmentsRequest;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.raft.machine.Proposer;
+import java.util.Objects;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -45,13 +48,33 @@ class SuspensionTest {
     assertThat(successor.getQueueIds()).containsExactly(0, 1);
   }
 
-  /** Returns the number of owned queues. */
+  @Test
+  void requestOfRelease03IsRefused() {
+    SuspendAssignmentsRequest request =
+        new SuspendAssignmentsRequest(new SubscriptionId("stock", orders.topicId()), 1, true);
+
+    assertThat(
+            fixture
+                .executeRequest(new RecordingConnection(), FrameType.SUSPEND_ASSIGNMENTS, request)
+                .errorCode())
+        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
+
+  /** Logs the command as a leader of release 0.3 does, and returns the number of owned queues. */
   private int sendSuspension(long operationId, boolean isSuspended) {
     SuspendAssignmentsRequest request =
         new SuspendAssignmentsRequest(
             new SubscriptionId("stock", orders.topicId()), operationId, isSuspended);
-    return fixture
-        .executeRequest(new RecordingConnection(), FrameType.SUSPEND_ASSIGNMENTS, request)
-        .decodeBody(Wire::readVarInt);
+    new Proposer(fixture.log).proposeCommand(CommandType.SUSPEND_ASSIGNMENTS, request);
+    fixture.runUntilIdle();
+    return Objects.requireNonNull(
+            fixture
+                .getBroker()
+                .getConsumers()
+                .getState()
+                .getDirectory()
+                .findSubscription(request.subscription()))
+        .getOwnership()
+        .countOwnedQueues();
   }
 }
