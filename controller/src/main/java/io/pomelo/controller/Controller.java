@@ -261,21 +261,26 @@ public final class Controller implements StateMachine, RequestHandler {
     Objects.requireNonNull(driver).getReassignments().checkUpgraded("min-retention");
   }
 
+  private void checkOperationSupport(OperationRequest operation) {
+    if (log.getFormatVersion() < FormatVersion.V4) {
+      throw new PomeloException(
+          ErrorCode.UNSUPPORTED_REQUEST,
+          "the operation needs format version 4 in the controller; finish the upgrade");
+    }
+    // A replacement sends no step to a group, and its lost node may be what delays the upgrade.
+    if (!(operation instanceof ReplaceNodeRequest)) {
+      Objects.requireNonNull(driver).getReassignments().checkUpgraded("the operation");
+    }
+  }
+
   private void submitChange(Request request, MetadataChangeRequest change) {
     if ((change instanceof CreateTopicRequest create && create.config().minRetentionMs() > 0)
         || (change instanceof AlterTopicRequest alter
             && Objects.requireNonNullElse(alter.minRetentionMs(), 0L) > 0)) {
       checkMinRetentionSupport();
     }
-    if (change instanceof ReplaceNodeRequest) {
-      // It sends no step to a group, and must not wait for one that is down.
-      if (log.getFormatVersion() < FormatVersion.V4) {
-        throw new PomeloException(
-            ErrorCode.UNSUPPORTED_REQUEST,
-            "the operation needs format version 4 in the controller");
-      }
-    } else if (change instanceof OperationRequest) {
-      Objects.requireNonNull(driver).getReassignments().checkUpgraded("the operation");
+    if (change instanceof OperationRequest operation) {
+      checkOperationSupport(operation);
     }
     if (change instanceof RaiseQueueCountRequest raise) {
       Objects.requireNonNull(driver).getReassignments().submitSplit(request, raise);

@@ -120,7 +120,10 @@ final class Operator {
                   mayHavePendingOperation = false;
                   scheduleOperation();
                 },
-                _ -> scheduleOperation()),
+                failure -> {
+                  mayHavePendingOperation = !awaitsUpgrade(failure);
+                  scheduleOperation();
+                }),
         _ -> scheduleOperation());
   }
 
@@ -131,11 +134,14 @@ final class Operator {
         call,
         onSuccess,
         failure -> {
-          // Below format version 4, no operation starts.
-          mayHavePendingOperation |=
-              !String.valueOf(failure.getMessage()).contains("needs format version 4");
+          mayHavePendingOperation |= !awaitsUpgrade(failure);
           onFailure.accept(failure);
         });
+  }
+
+  /** Below format version 4, no operation starts. */
+  private static boolean awaitsUpgrade(PomeloException failure) {
+    return String.valueOf(failure.getMessage()).contains("finish the upgrade");
   }
 
   private TopicSettings drawDurableSettings() {

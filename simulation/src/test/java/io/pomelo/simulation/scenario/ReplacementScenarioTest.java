@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ReplacementScenarioTest {
   private static final int NODE_ID = 3;
 
-  private enum Stage {
+  enum Stage {
     STARTED,
     PUBLISHED,
     COPYING,
