@@ -1,5 +1,7 @@
 # Subscriptions across broker groups
 
+This is the design of 0.2.0 and 0.3.0. From format version 4, [the metadata has the subscriptions](subscription-metadata.md).
+
 ## Problem
 
 A subscription was created by a join, in each broker group separately. A consumer that started while one of two groups had no
@@ -8,7 +10,7 @@ lag never showed the other 53. A deletion or a reset could also reach only some 
 
 ## Decision
 
-Leaders copy a small history of each subscription from each other; [the format page](../docs/formats/wire-inspection.md#subscriptions-across-broker-groups)
+Leaders copy a small history of each subscription from each other; [the format page](../docs/formats/wire-inspection.md#subscriptions-below-format-version-4)
 has the rules. The rejected options were reasoned about, not built.
 
 | Option | Why not |

@@ -451,3 +451,6 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | `MoveServiceTest#sendWaitsForTheHandoverAndIsToldTheMove` | A freeze now rejects its shard's sends instead of delaying all. `#sendAfterTheHandoverIsToldTheMove` has the same assertions for a send after the decision, and `#freezeRejectsOnlyTheSendsOfItsShard` covers one before it |
 | `MoveHistory#cancelTimer` | Seed 353 repeats a successful cancellation after a purge and a compaction, and gets the documented `TIMEOUT`. That is now accepted if the first result was a success and the log no longer has the record |
 | `SuspensionTest`, `RequestFuzzTest` | Brokers no longer serve `SUSPEND_ASSIGNMENTS` and `RESET_QUEUE`. The test logs the command as a leader of 0.3.0 does, with the same assertions, and the fuzzer's script has the requests of operations instead of `RESET_QUEUE` |
+| `PartialSubscriptionScenarioTest` | Its cases run unchanged at format versions 3 and 4 (`PartialSubscriptionCases`), except six that create a subscription without the controller or require that one group's outage stops expiry. Those run unchanged at version 3 (`LegacySubscriptionScenarioTest`). At version 4, `#startInAGroupThatHasMissedTheCreationFailsAndLaterKeepsTheOrder`, `#isolatedGroupNeitherExpiresNorSkipsNorReplays`, `#expiryResumesWhenEitherTheControllerOrTheOtherGroupReturns` and the simulator's `SubscriptionWorkload` replace them |
+| `SharedTopicOutageScenarioTest`, three cases, and `FullRoundScenarioTest#outageCountsFromItsFirstFailedRound` | They also stop the controller, without which expiry no longer stops. The assertions are unchanged |
+| `GrowthScenarioTest#moveCompletesWithoutTheControllerOnceItIsPending` | Its consumer group subscribes before the controller stops |

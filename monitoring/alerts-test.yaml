@@ -130,7 +130,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, node_id: "0", cause: "subscriptions_not_copied"}
             exp_annotations:
-              summary: Node 0 cannot copy another group's subscriptions, so shared topics do not expire.
+              summary: Node 0 cannot confirm its subscriptions, so shared topics do not expire.
               runbook: docs/runbooks.md#pomelosubscriptionsnotcopied
 
   - interval: 1m

@@ -79,7 +79,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Node {{ $labels.node_id }} cannot copy another group's subscriptions, so shared topics do not expire.
+          summary: Node {{ $labels.node_id }} cannot confirm its subscriptions, so shared topics do not expire.
           runbook: docs/runbooks.md#pomelosubscriptionsnotcopied
 
       - alert: PomeloVolumeRolledBack

@@ -7,8 +7,8 @@
 - **Fix:** Each response has its group's time. If that is over 1 s ahead, the receiver converts the starts to its own time, with the round trip on the side of
   an earlier start. A smaller lead skips nothing, because such a start returns 1.5 s after the first group's answer.
 - **Rejected:** Correcting a group that is behind, because an outdated reading would then skip messages.
-- **Test:** `PartialSubscriptionScenarioTest#startAtLatestCoversAGroupWhoseClocksAreBehind`, for a direct and a relayed copy.
-- **Limit, by reading:** The lead is underestimated if the clocks were corrected since the start, or if a follower answers that has applied nothing new
-  since its restart. Uses and deletions are still ordered by the groups' own times. None of that was run. The promises allow one wrong clock in a group, which moves its
-  timestamps only [after an outage of all its nodes](broker-slow-clock-expires-new-data.md).
-- **Cost:** Eight bytes in each response. A provisional start in the faster group can deliver messages from as long before it as the skew.
+- **Test:** `PartialSubscriptionCases#startAtLatestCoversAGroupWhoseClocksAreBehind`, for a direct and a relayed copy.
+- **Second case:** That fix underestimated the lead if the clocks were corrected since the start. [With subscriptions in the metadata](../subscription-metadata.md#the-start), a group logs the lag of its clocks
+  while it has contact, and uses the larger of that and a new measurement. Deletions are ordered by the controller's log, and use no clock.
+- **Tests:** `PartialSubscriptionScenarioTest#startAtLatestCoversAGroupWhoseClocksChangeDuringItsIsolation`, `#startAtLatestIsExactInAGroupWithSkewedClocks` and `#startAtATimeSkipsNothingInAnyGroup`.
+- **Limit:** A majority of a group's clocks may go wrong and be corrected again within one isolation; see that page.

@@ -49,6 +49,7 @@ import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.move.MoveReport;
 import io.pomelo.protocol.node.HealthIssue;
@@ -70,6 +71,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 
 /** One replica's broker: it assembles the components and passes the replica's events to them. */
 public final class Broker implements StateMachine, RequestHandler {
@@ -114,8 +116,7 @@ public final class Broker implements StateMachine, RequestHandler {
     memory = new MemoryAccounting(environment.groupId());
     proposer = new Proposer(log);
     dispatcher = new Dispatcher(log, proposer);
-    peers =
-        new GroupRequests(environment.clock(), groupId -> getMetadata().listGroupNodes(groupId));
+    peers = new GroupRequests(environment.clock(), this::listNodes);
     compacted =
         new CompactedStore(
             directory,
@@ -468,6 +469,15 @@ public final class Broker implements StateMachine, RequestHandler {
   @Override
   public void close() {
     components.reversed().forEach(BrokerComponent::close);
+  }
+
+  private List<NodeMetadata> listNodes(int groupId) {
+    ClusterMetadata metadata = getMetadata();
+    return groupId == GroupRequests.CONTROLLER
+        ? metadata.getControllerNodeIds().stream()
+            .flatMap(nodeId -> Stream.ofNullable(metadata.findNode(nodeId)))
+            .toList()
+        : metadata.listGroupNodes(groupId);
   }
 
   private long findRollback(long position) {

@@ -206,7 +206,6 @@ public final class BrokerCluster implements AutoCloseable {
   public void runUntilIdle() {
     boolean hasProgressed;
     do {
-      groups.forEach(BrokerFixture::pollSubscriptionCopies);
       groups.forEach(BrokerFixture::runUntilIdle);
       List<Runnable> requests = List.copyOf(unsentRequests);
       unsentRequests.clear();

@@ -128,11 +128,6 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
     broker.getPeers().setSender(sender);
   }
 
-  /** Expiry in a topic of several groups waits for these. */
-  void pollSubscriptionCopies() {
-    broker.getConsumers().getSynchronizer().poll(sender);
-  }
-
   public void setLeader(boolean leader) {
     log.setLeader(broker, leader);
   }

@@ -9,6 +9,7 @@ import io.pomelo.controller.metadata.MetadataWatches;
 import io.pomelo.controller.metadata.OperationUpdate;
 import io.pomelo.controller.metadata.Relocation;
 import io.pomelo.controller.metadata.ShardStep;
+import io.pomelo.controller.metadata.SubscriptionRequests;
 import io.pomelo.controller.operation.OperationDriver;
 import io.pomelo.controller.placement.GroupBudgets;
 import io.pomelo.protocol.Clock;
@@ -27,6 +28,7 @@ import io.pomelo.protocol.metadata.AbandonGroupsRequest;
 import io.pomelo.protocol.metadata.AddGroupRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ChangeCredentialRequest;
+import io.pomelo.protocol.metadata.ChangeSubscriptionsRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
@@ -73,6 +75,7 @@ public final class Controller implements StateMachine, RequestHandler {
   private final Clock clock;
   private final MetadataCatalog catalog;
   private final MetadataWatches watches;
+  private final SubscriptionRequests subscriptions;
 
   /** Present while this replica leads. */
   private @Nullable OperationDriver driver;
@@ -93,6 +96,7 @@ public final class Controller implements StateMachine, RequestHandler {
     catalog.getShards().restoreCheckpoint(checkpoint);
     catalog.getOperations().restoreCheckpoint(checkpoint);
     this.watches = new MetadataWatches(clock, catalog::getMetadataForGroup);
+    this.subscriptions = new SubscriptionRequests(catalog, log, proposer);
   }
 
   public ClusterMetadata getMetadata() {
@@ -152,6 +156,18 @@ public final class Controller implements StateMachine, RequestHandler {
           request.sendResponse(target -> Wire.writeList(target, statuses));
         }
       }
+      case CHANGE_SUBSCRIPTIONS -> {
+        ChangeSubscriptionsRequest change =
+            request.decodeBody(body, ChangeSubscriptionsRequest::decode);
+        if (admitGroupRequest(request, change.clusterId())) {
+          subscriptions.handleChange(request, change);
+        }
+      }
+      case CONFIRM_SUBSCRIPTIONS -> {
+        if (admitGroupRequest(request, request.decodeBody(body, Wire::readUuid))) {
+          subscriptions.handleConfirmation(request);
+        }
+      }
       case LIST_CREDENTIALS -> listCredentials(request);
       default -> {
         MetadataChangeRequest change =
@@ -188,6 +204,9 @@ public final class Controller implements StateMachine, RequestHandler {
       case OperationUpdate.COMMAND_TYPE ->
           catalog.applyOperationUpdate(OperationUpdate.decode(body));
       case Relocation.COMMAND_TYPE -> catalog.applyRelocation(Relocation.decode(body));
+      case SubscriptionRequests.COMMAND_TYPE ->
+          subscriptions.applyChange(
+              ChangeSubscriptionsRequest.decode(body), timestampMs, proposer.takeRequest(position));
       case GroupBudgets.COMMAND_TYPE -> catalog.getBudgets().readBudget(body);
       default ->
           applyChange(
@@ -239,6 +258,13 @@ public final class Controller implements StateMachine, RequestHandler {
   @Override
   public void close() {
     // All state is on the heap.
+  }
+
+  /** Returns false if {@code request} was redirected. */
+  private boolean admitGroupRequest(Request request, UUID clusterId) {
+    checkClusterId(clusterId);
+    checkRecovered();
+    return proposer.checkLeadership(request);
   }
 
   private void checkRecovered() {
@@ -346,7 +372,7 @@ public final class Controller implements StateMachine, RequestHandler {
   }
 
   private void handleWatch(Request request, WatchMetadataRequest watch) {
-    checkClusterId(watch);
+    checkClusterId(watch.clusterId());
     if (proposer.checkLeadership(request)) {
       addWatchAfterConfirmation(request, watch, NO_GROUP);
     }
@@ -355,7 +381,7 @@ public final class Controller implements StateMachine, RequestHandler {
   private void handleSynchronization(Request request, SynchronizeGroupRequest synchronization) {
     WatchMetadataRequest watch = synchronization.watch();
     GroupReport report = synchronization.report();
-    checkClusterId(watch);
+    checkClusterId(watch.clusterId());
     if (!proposer.checkLeadership(request)) {
       return;
     }
@@ -381,12 +407,12 @@ public final class Controller implements StateMachine, RequestHandler {
     addWatchAfterConfirmation(request, watch, report.groupId());
   }
 
-  private void checkClusterId(WatchMetadataRequest watch) {
+  private void checkClusterId(UUID requestedId) {
     UUID clusterId = getMetadata().getClusterId();
-    if (!watch.clusterId().equals(clusterId)) {
+    if (!requestedId.equals(clusterId)) {
       throw new PomeloException(
           ErrorCode.CLUSTER_MISMATCH,
-          "the controller belongs to cluster " + clusterId + ", not " + watch.clusterId());
+          "the controller belongs to cluster " + clusterId + ", not " + requestedId);
     }
   }
 

@@ -10,7 +10,12 @@ import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.GetMetadataRequest;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.server.admin.NodeClient;
+import io.pomelo.server.admin.NodeConnector;
 import io.pomelo.server.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,12 +36,34 @@ class ReleasedDataTest {
   void dataOfAReleaseOpensWhole(String release) throws Exception {
     try (LocalCluster cluster = ReleaseArchive.extractCluster(release, 1, directory)) {
       ReleaseArchive.upgradeCluster(cluster);
+      awaitImportedSubscriptions(cluster);
       try (PomeloClient client = PomeloClient.builder().servers(cluster.getServers()).build()) {
         assertContents(client);
       }
       cluster.killNodes(List.of(0, 1, 2));
       ReleaseArchive.verifyDirectories(cluster);
     }
+  }
+
+  private static void awaitImportedSubscriptions(LocalCluster cluster) {
+    NodeClient node =
+        new NodeClient(NodeConnector.UNSECURED, cluster.getConfigs().getFirst().clientAddress());
+    await()
+        .atMost(ReleaseArchive.TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> {
+              ClusterMetadata metadata =
+                  ClusterMetadata.decode(
+                      node.sendRequest(
+                          FrameType.GET_METADATA,
+                          new GetMetadataRequest(0),
+                          NodeClient.STATUS_TIMEOUT));
+              TopicMetadata topic = metadata.getTopic("orders");
+              assertThat(metadata.getSubscriptions().isImported(topic)).isTrue();
+              assertThat(metadata.getSubscriptions().getTopic(topic.topicId()).byConsumerGroup())
+                  .containsOnlyKeys("stock", "audit");
+            });
   }
 
   private static void assertContents(PomeloClient client) {

@@ -187,8 +187,6 @@ public final class NodeReplicas {
     synchronizer.poll();
     getBroker().getPeers().setSender(requestSender);
     getBroker().getMigration().sendRequests(requestSender);
-    getBroker().getConsumers().getSynchronizer().poll(requestSender);
-
     getBroker().getBudgets().sendReport(nodeId, requestSender);
     findController().ifPresent(controller -> controller.sendRequests(requestSender));
     balancer.poll();
@@ -205,9 +203,11 @@ public final class NodeReplicas {
     if (exclusionProbe.isExcluded() && !GroupExclusion.isAdoptionRead(type)) {
       throw getBroker().getQueues().getExclusion().createRefusal();
     }
-    if (type == FrameType.PRODUCE
+    if ((type == FrameType.PRODUCE
+            || type == FrameType.DECIDE_TRANSACTIONS
+            || type == FrameType.CANCEL_TIMERS)
         && getBroker().getMetadata().getTopology().findGroup(brokerGroupId) == null) {
-      // A removed group's leader can commit nothing, so the batch's outcome would stay unknown.
+      // A removed group's leader can commit nothing, so the request's outcome would stay unknown.
       throw new PomeloException(
           ErrorCode.REPLICA_UNAVAILABLE, "group " + brokerGroupId + " is not part of the cluster");
     }

@@ -2,6 +2,7 @@ package io.pomelo.simulation;
 
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.simulation.administration.AdministeredWorkload;
+import io.pomelo.simulation.administration.SubscriptionWorkload;
 import io.pomelo.simulation.check.DiskChecker;
 import io.pomelo.simulation.check.InvariantChecker;
 import io.pomelo.simulation.check.PendingWork;
@@ -38,6 +39,7 @@ public final class Simulation {
   private static final double UPGRADE_SHARE = 0.2;
   private static final double RESTORE_SHARE = 0.2;
   private static final double SELF_ASSIGNMENT_SHARE = 0.25;
+  private static final double SUBSCRIPTION_SHARE = 0.5;
   private static final double ADMINISTRATION_SHARE = 0.4;
   private static final double SLOW_HANDLER_SHARE = 0.2;
   private static final double SLOW_HANDLER_SHARE_WITH_GROWTH = 0.6;
@@ -61,6 +63,7 @@ public final class Simulation {
   private @Nullable SelfAssignedConsumers selfAssignedConsumers;
   private @Nullable AdministeredWorkload administration;
   private @Nullable StockWorkload stockClients;
+  private @Nullable SubscriptionWorkload subscriptions;
 
   /** Creates a run that starts with {@link #startCluster} and ends with {@link #finishRun}. */
   public Simulation(
@@ -130,6 +133,11 @@ public final class Simulation {
           .getRandom()
           .nextBoolean(hasGrowth ? SLOW_HANDLER_SHARE_WITH_GROWTH : SLOW_HANDLER_SHARE)) {
         simulation.workload.delayHandlerCalls(FAULT_PHASE_NANOS);
+      }
+      if (kernel.getRandom().nextBoolean(SUBSCRIPTION_SHARE)) {
+        simulation.subscriptions =
+            new SubscriptionWorkload(
+                kernel, simulation.workload, 2 * simulation.cluster.getSettings().groupCount());
       }
       simulation.disks.scheduleChecks(FAULT_PHASE_NANOS);
       if (hasGrowth) {
@@ -265,6 +273,9 @@ public final class Simulation {
     if (administration != null) {
       runUntil("all dead letters are resolved", administration::isFinished);
     }
+    if (subscriptions != null) {
+      runUntil("all subscribers have started again", subscriptions::isFinished);
+    }
     StockWorkload stock = stockClients;
     if (stock != null) {
       runUntil("all calls of stock clients have ended", () -> !stock.hasIncompleteCalls());
@@ -290,6 +301,9 @@ public final class Simulation {
     workload.checkCompleteHistory();
     if (administration != null) {
       administration.checkCompleteHistory();
+    }
+    if (subscriptions != null) {
+      subscriptions.checkCompleteHistory();
     }
     if (stock != null) {
       stock.checkCompleteHistory();

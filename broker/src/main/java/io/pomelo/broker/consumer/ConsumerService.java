@@ -16,7 +16,8 @@ import io.pomelo.broker.consumer.state.ExpiryDelays;
 import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.QueueReservations;
 import io.pomelo.broker.consumer.state.SubscriptionSummary;
-import io.pomelo.broker.consumer.subscription.SubscriptionSynchronizer;
+import io.pomelo.broker.consumer.subscription.SubscriptionHorizon;
+import io.pomelo.broker.consumer.subscription.SubscriptionService;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueListener;
@@ -46,7 +47,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   private final BrokerComponent reservations;
   private final ProgressStepService progressSteps;
   private final GroupCoordinator coordinator;
-  private final SubscriptionSynchronizer synchronizer;
+  private final SubscriptionService subscriptions;
   private final SelfAssignmentService selfAssignments;
   private final MemberFilterTable memberFilters;
   private final ReadScheduler readScheduler;
@@ -58,14 +59,14 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     groups = new GroupState(context, checkpoint, queueTable);
     expiredOffsets = new ExpiredOffsets(queueTable, groups::getSubscriptionVersion);
     deadLetters = new DeadLetterBacklog(context, queueTable, groups, expiredOffsets);
-    synchronizer = new SubscriptionSynchronizer(context, groups);
-    coordinator = new GroupCoordinator(context, groups, synchronizer, expiredOffsets);
+    subscriptions = new SubscriptionService(context, groups);
+    coordinator = new GroupCoordinator(context, groups, subscriptions, expiredOffsets);
 
     progressSteps = new ProgressStepService(context, checkpoint, groups, coordinator.getEditor());
     reservations = QueueReservations.createComponent(context, checkpoint, groups);
 
     readScheduler = new ReadScheduler(context, queueTable);
-    selfAssignments = new SelfAssignmentService(context, queueTable, groups, synchronizer);
+    selfAssignments = new SelfAssignmentService(context, queueTable, groups, subscriptions);
     memberFilters = new MemberFilterTable(context, checkpoint, groups);
     ReplicaHealth health = new ReplicaHealth(context);
     streams = new StreamService(context, queueTable, groups, readScheduler, health, backlog);
@@ -78,8 +79,8 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     return groups.checkMembershipAccess(principal, membershipId);
   }
 
-  public SubscriptionSynchronizer getSynchronizer() {
-    return synchronizer;
+  public SubscriptionHorizon getHorizon() {
+    return subscriptions.getHorizon();
   }
 
   public boolean hasRecentRedelivery(int topicId) {
@@ -147,7 +148,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
 
   @Override
   public void collectHealthIssues(List<HealthIssue> issues) {
-    synchronizer.getHorizon().collectHealthIssues(issues);
+    subscriptions.collectHealthIssues(issues);
   }
 
   @Override
@@ -195,12 +196,13 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   @Override
   public void onLayoutChanged(TopicMetadata topic) {
     groups.changeLayout(topic);
-    synchronizer.onLayoutChanged();
+    subscriptions.onLayoutChanged();
     expiredOffsets.removeDeletedQueues();
   }
 
   @Override
   public void poll() {
+    subscriptions.poll();
     coordinator.poll();
     selfAssignments.poll();
     deadLetters.poll();
@@ -214,14 +216,14 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   @Override
   public void onLeadershipGained() {
     coordinator.onLeadershipGained();
-    synchronizer.onLeadershipGained();
+    subscriptions.onLeadershipGained();
     memberFilters.onLeadershipGained();
   }
 
   @Override
   public void onLeadershipLost() {
     coordinator.onLeadershipLost();
-    synchronizer.onLeadershipLost();
+    subscriptions.onLeadershipLost();
     selfAssignments.onLeadershipLost();
     memberFilters.onLeadershipLost();
   }

@@ -60,6 +60,15 @@ public final class CommandType {
   /** The body is a SubscriptionId and the i64 latest creation time that is confirmed. */
   public static final int CONFIRM_START = 179;
 
+  /** The body is the i32 id of a topic, whose subscriptions a limit has kept from being created. */
+  public static final int CREATE_SUBSCRIPTIONS = 109;
+
+  /** The body is a PendingStart and a list of QueueOffset. */
+  public static final int START_SUBSCRIPTION = 110;
+
+  /** The body is the i64 time by which the group's clocks are behind the controller's. */
+  public static final int SET_CLOCK_LAG = 111;
+
   /** The body is the i64 move id. */
   public static final int BEGIN_EXPORT = 180;
 

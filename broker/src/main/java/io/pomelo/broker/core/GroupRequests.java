@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends requests from any replica to the leader of a broker group, which may be its own. */
 public final class GroupRequests implements BrokerComponent {
+  /** Stands for the controller in place of a group id. */
+  public static final int CONTROLLER = -2;
+
   /** Enough to try each of three nodes, and to follow the last one's redirect. */
   private static final int MAX_ATTEMPTS = 4;
 
@@ -53,6 +56,11 @@ public final class GroupRequests implements BrokerComponent {
     call.sendAttempt();
   }
 
+  /** Makes the next request start with another node, because a follower has answered the last. */
+  public void skipNode(int groupId) {
+    selectNextNode(groupId, leaderIdsByGroupId.get(groupId), ErrorResponse.NO_LEADER);
+  }
+
   @Override
   public void poll() {
     if (!calls.isEmpty()) {
@@ -64,6 +72,18 @@ public final class GroupRequests implements BrokerComponent {
   @Override
   public void close() {
     calls.clear();
+  }
+
+  private void selectNextNode(int groupId, int nodeId, int leaderId) {
+    List<Integer> nodeIds = listNodeIds(groupId);
+    if (!nodeIds.isEmpty()) {
+      int nextId = nodeIds.get((nodeIds.indexOf(nodeId) + 1) % nodeIds.size());
+      leaderIdsByGroupId.put(groupId, nodeIds.contains(leaderId) ? leaderId : nextId);
+    }
+  }
+
+  private List<Integer> listNodeIds(int groupId) {
+    return nodeLister.apply(groupId).stream().map(NodeMetadata::nodeId).toList();
   }
 
   private final class Call implements NodeRequestSender.Callback {
@@ -89,7 +109,7 @@ public final class GroupRequests implements BrokerComponent {
     }
 
     void sendAttempt() {
-      List<Integer> nodeIds = listNodeIds();
+      List<Integer> nodeIds = listNodeIds(groupId);
       if (sender != null && !nodeIds.isEmpty()) {
         attemptCount++;
         nodeId = nodeIds.get(Math.max(0, nodeIds.indexOf(leaderIdsByGroupId.get(groupId))));
@@ -116,7 +136,7 @@ public final class GroupRequests implements BrokerComponent {
               || errorCode == ErrorCode.CONNECTION_FAILED
               || errorCode == ErrorCode.REPLICA_UNAVAILABLE;
       if (isWrongNode) {
-        selectNextNode(error.leaderId());
+        selectNextNode(groupId, nodeId, error.leaderId());
       }
       if (isWrongNode && attemptCount < MAX_ATTEMPTS) {
         sendAttempt();
@@ -128,24 +148,12 @@ public final class GroupRequests implements BrokerComponent {
 
     void expireCall() {
       if (calls.remove(this)) {
-        selectNextNode(ErrorResponse.NO_LEADER);
+        selectNextNode(groupId, nodeId, ErrorResponse.NO_LEADER);
         callback.onFailure(
             ErrorCode.TIMEOUT,
             new ErrorResponse(
                 ErrorResponse.NO_LEADER, "broker group " + groupId + " did not answer " + type));
       }
-    }
-
-    private void selectNextNode(int leaderId) {
-      List<Integer> nodeIds = listNodeIds();
-      if (!nodeIds.isEmpty()) {
-        int nextId = nodeIds.get((nodeIds.indexOf(nodeId) + 1) % nodeIds.size());
-        leaderIdsByGroupId.put(groupId, nodeIds.contains(leaderId) ? leaderId : nextId);
-      }
-    }
-
-    private List<Integer> listNodeIds() {
-      return nodeLister.apply(groupId).stream().map(NodeMetadata::nodeId).toList();
     }
   }
 }

@@ -85,8 +85,7 @@ public final class SubscriptionMover implements MoveParticipant, BrokerComponent
       return;
     }
     long position = context.dispatcher().getCommandPosition();
-    if (createImporter(shard, parts)
-        .importState(position, context.dispatcher().getCommandTimestampMs())) {
+    if (createImporter(shard, parts).importState(position)) {
       consumers.getSelfAssignments().startLockPeriod(position);
     }
   }

@@ -154,6 +154,7 @@ public final class QueueTable implements BrokerComponent {
             MemoryUse.METADATA,
             () ->
                 metadata.streamTopics().mapToLong(QueueTable::computeMetadataBytes).sum()
+                    + metadata.getSubscriptions().getMemoryBytes()
                     + computeLayoutBytes());
     ByteBuf section = checkpoint.getSection(SECTION);
     if (section == null) {
@@ -763,6 +764,16 @@ public final class QueueTable implements BrokerComponent {
     ClusterMetadata previous = metadata;
     metadata = next;
     MetadataUpdate changes = next.getUpdateSince(previous.getVersion());
+    context
+        .memory()
+        .addBytes(
+            MemoryUse.METADATA,
+            next.getSubscriptions().getMemoryBytes()
+                - previous.getSubscriptions().getMemoryBytes());
+    // Only a leader uses subscriptions, so their changes need no checkpoint.
+    if (capturedMetadataVersion == previous.getVersion() && changes.changesOnlySubscriptions()) {
+      capturedMetadataVersion = next.getVersion();
+    }
     if (changes.isFullImage() || !changes.tombstones().isEmpty()) {
       for (TopicMetadata topic : previous.listTopics()) {
         TopicMetadata current = next.findTopic(topic.name());

@@ -158,7 +158,7 @@ public final class LeaderChannel {
   public <T> void sendUntilRemoved(
       Call<T> call, Duration timeout, BooleanSupplier isGroupRemoved, Callback<T> callback) {
     RetryingRequest<T> request = new RetryingRequest<>(runtime, this, call, timeout, callback);
-    request.setRemovalCondition(isGroupRemoved);
+    request.setRemovalCondition(failure -> isGroupRemoved.getAsBoolean());
     request.sendAttempt();
   }
 

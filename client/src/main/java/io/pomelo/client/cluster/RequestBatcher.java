@@ -244,12 +244,18 @@ public final class RequestBatcher<T, R> {
     }
 
     void start() {
-      request.setRemovalCondition(
-          () ->
-              cluster.getMetadataCache().getMetadata().getTopology().findGroup(queue.key.groupId())
-                  == null);
+      request.setRemovalCondition(this::detectRemoval);
       request.sendAttempt();
       expireItems();
+    }
+
+    /** The leader of a removed group refuses with REPLICA_UNAVAILABLE. */
+    private boolean detectRemoval(RequestException failure) {
+      MetadataCache cache = cluster.getMetadataCache();
+      if (failure.getErrorCode() == ErrorCode.REPLICA_UNAVAILABLE) {
+        cache.requestRefresh();
+      }
+      return cache.getMetadata().getTopology().findGroup(queue.key.groupId()) == null;
     }
 
     @Override

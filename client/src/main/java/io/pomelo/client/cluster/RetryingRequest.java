@@ -3,7 +3,8 @@ package io.pomelo.client.cluster;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.protocol.ErrorCode;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The attempts of one idempotent request to a leader. */
 final class RetryingRequest<T> implements Callback<T> {
@@ -12,7 +13,8 @@ final class RetryingRequest<T> implements Callback<T> {
   private final Call<T> call;
   private final Callback<T> callback;
   private final long deadlineNanos;
-  private BooleanSupplier isGroupRemoved = () -> false;
+  private Predicate<RequestException> isGroupRemoved = failure -> false;
+  private @Nullable String lastRefusal;
   private int failureCount;
   private boolean outcomeUnknown;
   private String lastFailure = "no response";
@@ -31,9 +33,10 @@ final class RetryingRequest<T> implements Callback<T> {
   }
 
   /**
-   * Makes the request fail with GROUP_NOT_FOUND, instead of a retry, once {@code condition} holds.
+   * Makes the request fail with GROUP_NOT_FOUND, instead of a retry, once {@code condition} holds
+   * for a failure.
    */
-  void setRemovalCondition(BooleanSupplier condition) {
+  void setRemovalCondition(Predicate<RequestException> condition) {
     isGroupRemoved = condition;
   }
 
@@ -49,12 +52,17 @@ final class RetryingRequest<T> implements Callback<T> {
   @Override
   public void onFailure(RequestException failure) {
     outcomeUnknown |= failure.isOutcomeUnknown();
-    lastFailure = failure.getMessage();
+    // A node that holds a request before it refuses it is cut short in the last attempt.
+    lastFailure =
+        failure.getErrorCode() == ErrorCode.TIMEOUT && lastRefusal != null
+            ? failure.getMessage() + ", after: " + lastRefusal
+            : failure.getMessage();
+    lastRefusal = failure.getErrorCode() == ErrorCode.OVERLOADED ? failure.getMessage() : null;
     Duration delay = failure.getRetryDelay(failureCount++, runtime.getRandom());
     if (!failure.isRetryable()) {
       callback.onFailure(
           new RequestException(failure.getErrorCode(), failure.getMessage(), outcomeUnknown));
-    } else if (isGroupRemoved.getAsBoolean()) {
+    } else if (isGroupRemoved.test(failure)) {
       callback.onFailure(
           new RequestException(ErrorCode.GROUP_NOT_FOUND, "the group was removed", outcomeUnknown));
     } else if (delay.compareTo(getRemainingTime()) < 0) {

@@ -15,6 +15,7 @@ import io.pomelo.protocol.metadata.AbandonGroupsRequest;
 import io.pomelo.protocol.metadata.AddGroupRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ChangeCredentialRequest;
+import io.pomelo.protocol.metadata.ChangeSubscriptionsRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
@@ -295,7 +296,12 @@ public final class MetadataCatalog implements Encodable {
    */
   public void applyShardStep(ShardStep step) {
     if (unpublishedMove == null) {
+      boolean hadShards = metadata.getShards().isEnabled();
       metadata = shards.applyStep(metadata, step);
+      // Both need format version 4 in every group, so one version enables them.
+      if (!hadShards && metadata.getShards().isEnabled()) {
+        metadata = SubscriptionCatalog.enableTable(metadata);
+      }
     }
   }
 
@@ -317,6 +323,11 @@ public final class MetadataCatalog implements Encodable {
       return;
     }
     operations.applyUpdate(update);
+  }
+
+  /** Throws LIMIT_EXCEEDED if the table would not fit; the state is then unchanged. */
+  public void changeSubscriptions(ChangeSubscriptionsRequest request, long timestampMs) {
+    metadata = SubscriptionCatalog.applyChange(metadata, request, timestampMs, getBudgets());
   }
 
   public void applyRelocation(Relocation relocation) {

@@ -4,9 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.memory.MemoryUse;
+import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -22,6 +24,13 @@ public final class GroupBudgets {
   /** Returns {@link MemoryUse#UNKNOWN_BUDGET} for a group that has reported none. */
   long getBudgetBytes(int groupId) {
     return budgetsByGroupId.getOrDefault(groupId, MemoryUse.UNKNOWN_BUDGET);
+  }
+
+  /** Throws LIMIT_EXCEEDED unless each of {@code groups} can hold that much metadata. */
+  public void checkMetadataBytes(List<GroupMetadata> groups, long byteCount) {
+    for (GroupMetadata group : groups) {
+      MemoryUse.METADATA.checkLimit(group.groupId(), byteCount, getBudgetBytes(group.groupId()));
+    }
   }
 
   public boolean isEmpty() {

@@ -209,12 +209,10 @@ public final class QueueIdAllocator implements Encodable {
                 "queues");
           });
       // Every group holds the metadata of all topics.
-      long metadataBytes =
-          MemoryUse.computeMetadataBytes(metadata.getTopicCount() + 1L, rangeCount);
-      for (GroupMetadata group : metadata.getGroups()) {
-        MemoryUse.METADATA.checkLimit(
-            group.groupId(), metadataBytes, budgets.getBudgetBytes(group.groupId()));
-      }
+      budgets.checkMetadataBytes(
+          metadata.getGroups(),
+          MemoryUse.computeMetadataBytes(metadata.getTopicCount() + 1L, rangeCount)
+              + metadata.getSubscriptions().getMemoryBytes());
       rowsByGroup.clear();
       nextQueueIdsByGroup.putAll(nextQueueIds);
       lastCommitted =

@@ -9,7 +9,10 @@ import java.util.Locale;
  * memory budget in its broker group, so that exhausting one refuses no request for another.
  */
 public enum MemoryUse {
-  METADATA(16, "the cluster's topics and queue ranges", "delete topics"),
+  METADATA(
+      16,
+      "with their subscriptions, the cluster's topics and queue ranges",
+      "delete topics or consumer groups"),
   QUEUES(8, "the open and sealed queues", "delete topics"),
   SUBSCRIPTIONS(8, "the subscriptions", "delete consumer groups or topics"),
   MEMBERS(32, "the members of consumer groups", "stop consumers"),

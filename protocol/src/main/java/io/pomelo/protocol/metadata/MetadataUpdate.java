@@ -5,6 +5,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.security.CredentialTable;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -175,6 +176,17 @@ public record MetadataUpdate(
     if (subscriptions != null) {
       subscriptions.encode(target);
     }
+  }
+
+  public boolean changesOnlySubscriptions() {
+    return subscriptions != null
+        && Objects.requireNonNull(topology).version() <= baseVersion
+        && credentials == null
+        && tombstones.isEmpty()
+        && topics.isEmpty()
+        && layoutChanges.isEmpty()
+        && attributes == null
+        && shards == null;
   }
 
   public boolean isFullImage() {

@@ -8,7 +8,7 @@ import io.pomelo.protocol.node.HealthIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** With three broker groups, a leader asks one of the others only in its full rounds. */
+/** A leader asks the other broker groups only while the controller does not answer. */
 class FullRoundScenarioTest {
   private final Scenario scenario = new Scenario(3);
   private final ScriptedTopic topic = new ScriptedTopic(scenario, "shared", 3);
@@ -32,14 +32,11 @@ class FullRoundScenarioTest {
         scenario.cluster.getBrokerGroups().get(2).getMachines().stream()
             .map(Scenario::stopNode)
             .toList();
+    // Node 3 is the second controller node that stops.
+    var _ = Scenario.stopNode(scenario.cluster.getMachines().get(3));
     scenario.runForMs(6000);
 
-    assertThat(
-            getLeader(0)
-                .getConsumers()
-                .getSynchronizer()
-                .getHorizon()
-                .getUnconfirmedMs(topic.metadata))
+    assertThat(getLeader(0).getConsumers().getHorizon().getUnconfirmedMs(topic.metadata))
         .isBetween(1L, 6000L);
   }
 

@@ -310,6 +310,7 @@ class GrowthScenarioTest {
 
   @Test
   void moveCompletesWithoutTheControllerOnceItIsPending() {
+    scenario.awaitResult(startConsumer(client -> client.newConsumer(NAME)).closeAsync());
     topic.sendBodies(List.of("before"));
     List<Machine> controllerMachines = scenario.cluster.getControllerGroup().getMachines();
     // One controller node of each broker group, so that both groups keep a majority.

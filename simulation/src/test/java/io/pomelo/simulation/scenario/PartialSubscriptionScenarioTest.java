@@ -4,215 +4,44 @@ import static io.pomelo.simulation.scenario.ScriptedTopic.listBodies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.buffer.ByteBuf;
-import io.pomelo.broker.Broker;
-import io.pomelo.client.AdminClient;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
-import io.pomelo.client.ConsumerGroupAdmin;
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
-import io.pomelo.client.TopicSettings;
-import io.pomelo.protocol.Encodable;
-import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
-import io.pomelo.protocol.consumer.GetOffsetsRequest;
-import io.pomelo.protocol.consumer.GetOffsetsResponse;
-import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.consumer.CommitOffsetsResponse;
+import io.pomelo.protocol.consumer.JoinGroupRequest;
+import io.pomelo.protocol.consumer.StartPosition;
+import io.pomelo.protocol.consumer.TimedJoinRequest;
+import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.SubscriptionId;
-import io.pomelo.protocol.memory.ReportBudgetRequest;
-import io.pomelo.protocol.node.HealthCause;
-import io.pomelo.protocol.node.HealthIssue;
-import io.pomelo.simulation.cluster.Machine;
-import io.pomelo.simulation.cluster.ReplicaGroup;
-import io.pomelo.simulation.cluster.SingleRequest;
+import io.pomelo.protocol.metadata.ChangeSubscriptionsRequest;
+import io.pomelo.protocol.metadata.ChangeSubscriptionsRequest.Action;
+import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.simulation.fault.UndoList;
-import io.pomelo.simulation.kernel.EventLoop;
-import io.pomelo.simulation.kernel.SeededRandom;
+import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.network.Host;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Subscriptions whose creation, reset or deletion reaches only some broker groups. */
-class PartialSubscriptionScenarioTest {
-  /** The name of the topic and of its consumer group. */
-  private static final String NAME = "scripted";
-
-  private static final int GROUP_COUNT = 3;
-
-  private final Scenario scenario = new Scenario(GROUP_COUNT);
-  private final ScriptedTopic topic = new ScriptedTopic(scenario, NAME, GROUP_COUNT);
-  private final AdminClient admin = topic.sender.client.newAdminClient();
-  private final ConsumerGroupAdmin groups = admin.getConsumerGroups();
-  private final List<String> handledBodies = new ArrayList<>();
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 5000})
-  void startAtLatestCoversAGroupThatHadNoMajority(int restartDelayMs) {
-    sendToEachQueue(List.of("old"));
-    Runnable restart = stopNodes(1, 2);
-    subscribeBriefly(ConsumerBuilder::startAtLatest);
-    restart.run();
-
-    sendToEachQueue(listBodies(0, 50));
-    scenario.runForMs(restartDelayMs);
-    startConsumer(new ScriptedClient(scenario), ConsumerBuilder::startAtLatest);
-
-    assertEachQueueDelivers(listBodies(0, 50));
-    scenario.checkPromises();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void startAtLatestCoversAGroupWhoseClocksAreBehind(int stoppedGroupId) {
-    sendToEachQueue(List.of("old"));
-    getGroup(stoppedGroupId)
-        .getMachines()
-        .forEach(machine -> machine.getClock().stepWallTime(-30_000));
-    var _ = scenario.beginMajorityOutage();
-    // The group's clocks must pass the timestamps of the old messages again.
-    scenario.runForMs(35_000);
-    Runnable restart = stopNodes(stoppedGroupId, 2);
-    subscribeBriefly(ConsumerBuilder::startAtLatest);
-    List<Host> otherHosts =
-        Stream.concat(listHosts(1 - stoppedGroupId).stream(), listHosts(2).stream()).toList();
-    Runnable heal = new UndoList().blockBothDirections(listHosts(stoppedGroupId), otherHosts);
-    restart.run();
-
-    sendToEachQueue(listBodies(0, 50));
-    heal.run();
-    scenario.runForMs(5000);
-    startConsumer(new ScriptedClient(scenario), ConsumerBuilder::startAtLatest);
-
-    assertEachQueueDelivers(listBodies(0, 50));
+/** Subscriptions in the controller's metadata, while groups or the controller are unreachable. */
+class PartialSubscriptionScenarioTest extends PartialSubscriptionCases {
+  PartialSubscriptionScenarioTest() {
+    super(FormatVersion.CURRENT);
   }
 
   @Test
-  void startAtLatestDeliversNothingThatWasSentJustBefore() {
-    for (int round = 0; round < 20; round++) {
-      sendToEachQueue(List.of("old"));
-      scenario.awaitResult(
-          topic
-              .sender
-              .client
-              .newConsumer("latest-" + round)
-              .topics(NAME)
-              .startAtLatest()
-              .startAsync(message -> handledBodies.add(message.getBodyAsString()))
-              .thenCompose(Consumer::closeAsync));
-      assertThat(getLag("latest-" + round)).isZero();
-      scenario.runForMs(37L * round);
-    }
-    assertThat(handledBodies).isEmpty();
-  }
-
-  @Test
-  void messagesOfAGroupThatHadNoMajorityCountAsLagAndDoNotExpire() {
-    setShortRetention();
-    Runnable restart = stopNodes(1, 2);
-    subscribeBriefly(builder -> builder);
-    restart.run();
-
-    sendToEachQueue(listBodies(0, 50));
-    scenario.runForMs(15_000);
-
-    assertThat(getLag(NAME)).isEqualTo(50 * GROUP_COUNT);
-    startConsumer(new ScriptedClient(scenario), builder -> builder);
-    assertEachQueueDelivers(listBodies(0, 50));
-    scenario.checkPromises();
-  }
-
-  @Test
-  void startThatNoOtherGroupCouldReportIsRepairedLater() {
-    Runnable restartFirst = stopNodes(1, 3);
-    subscribeBriefly(ConsumerBuilder::startAtLatest);
-    Runnable restartSecond = stopNodes(0, 3);
-    Runnable restartThird = stopNodes(2, 3);
-    restartFirst.run();
-    topic.sendBodies(topic.listKeys().get(1), listBodies(0, 5));
-    Consumer consumer = startConsumer(topic.sender, ConsumerBuilder::startAtLatest);
-    assertThat(consumer.getAssignedQueueCount()).isZero();
-
-    restartSecond.run();
-    restartThird.run();
-    scenario.runUntil("the skipped messages arrive", () -> handledBodies.size() >= 5);
-
-    assertThat(handledBodies).isEqualTo(listBodies(0, 5));
-    scenario.checkPromises();
-  }
-
-  @Test
-  void startThatNoOtherGroupCouldReportKeepsTheOrder() {
-    Runnable restartOthers = subscribeUnknownToGroupOne(ConsumerBuilder::startAtLatest);
-    String key = topic.listKeys().get(1);
-    topic.sendBodies(key, listBodies(0, 5));
-
-    startConsumer(topic.sender, ConsumerBuilder::startAtLatest);
-    topic.sendBodies(key, listBodies(5, 10));
-    scenario.runForMs(1000);
-    restartOthers.run();
-    scenario.runForMs(10_000);
-
-    assertThat(handledBodies).isEqualTo(listBodies(0, 10));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void unknownStartAtTheEarliestDeliversEachMessageOnceInOrder(boolean restartsGroup) {
-    String key = topic.listKeys().get(1);
-    topic.sendBodies(key, listBodies(0, 5));
-    scenario.runForMs(12_000);
-    Runnable restartOthers = subscribeUnknownToGroupOne(builder -> builder);
-    startConsumer(topic.sender, ConsumerBuilder::startAtLatest);
-    topic.sendBodies(key, listBodies(5, 10));
-    if (restartsGroup) {
-      // Long enough for a checkpoint.
-      scenario.runForMs(70_000);
-      stopNodes(1, 3).run();
-    }
-    scenario.runForMs(5000);
-    assertThat(handledBodies).isEmpty();
-
-    restartOthers.run();
-    scenario.runForMs(10_000);
-
-    assertThat(handledBodies).isEqualTo(listBodies(0, 10));
-  }
-
-  @Test
-  void firstStartAtTheLatestDuringAnOutageDeliversOnlyLaterMessages() {
-    String key = topic.listKeys().get(1);
-    Runnable restart = stopNodes(2, 3);
-    scenario.runForMs(3000);
-    topic.sendBodies(key, listBodies(0, 5));
-    startConsumer(topic.sender, ConsumerBuilder::startAtLatest);
-    topic.sendBodies(key, listBodies(5, 10));
-
-    restart.run();
-    scenario.runForMs(10_000);
-
-    assertThat(handledBodies).isEqualTo(listBodies(5, 10));
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "broker-outage-stalls-shared-topics",
-      message = "handled during the outage")
   void firstStartAtTheLatestDeliversDuringAnOutage() {
     String key = topic.listKeys().get(1);
     var _ = stopNodes(2, 3);
@@ -224,161 +53,6 @@ class PartialSubscriptionScenarioTest {
     scenario.runForMs(10_000);
 
     assertThat(handledBodies).as("handled during the outage").isEqualTo(listBodies(5, 10));
-  }
-
-  /** Group 1 is two copies away from group 0. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void messageDoesNotExpireJustAfterASubscriptionInAnotherGroup(int phase) {
-    setShortRetention();
-    String key = topic.listKeys().get(1);
-    topic.sendBodies(key, listBodies(0, 1));
-    scenario.runUntil(
-        "an expiry scan ends", () -> !getLeader(1).getQueues().hasRetainedMessages(getQueueId(1)));
-    // The next scan is 5 s later, and the message is due for expiry about 50 ms before it.
-    scenario.runForMs(3900 - 10L * phase);
-    topic.sendBodies(key, listBodies(1, 2));
-    scenario.runForMs(850 - 100L * phase);
-    OffsetCommit commit = new OffsetCommit(getQueueId(0), 0, 0, false, false);
-    callLeader(
-        0, FrameType.COMMIT_OFFSETS, new CommitOffsetsRequest(NAME, 0, List.of(commit)), _ -> true);
-    scenario.runForMs(3000);
-
-    startConsumer(new ScriptedClient(scenario), builder -> builder);
-    scenario.runForMs(3000);
-
-    assertThat(handledBodies).isEqualTo(listBodies(1, 2));
-  }
-
-  @Test
-  void rocketMqGroupThatNoOtherGroupCouldReportSkipsNothing() {
-    var _ = subscribeUnknownToGroupOne(builder -> builder);
-    topic.sendBodies(topic.listKeys().get(1), listBodies(0, 5));
-
-    assertThat(readOffset(1)).isZero();
-  }
-
-  @Test
-  void messagesDoNotExpireBeforeAnUnreachableGroupHasReportedItsSubscriptions() {
-    setShortRetention();
-    scenario.runForMs(1000);
-    Runnable restartOthers = subscribeUnknownToGroupOne(builder -> builder);
-    topic.sendBodies(topic.listKeys().get(1), listBodies(0, 50));
-    scenario.runForMs(40_000);
-    assertThat(listHealthCauses(1)).contains(HealthCause.SUBSCRIPTIONS_NOT_COPIED);
-
-    restartOthers.run();
-    scenario.runForMs(10_000);
-    startConsumer(new ScriptedClient(scenario), builder -> builder);
-    scenario.runForMs(5000);
-
-    assertThat(handledBodies).isEqualTo(listBodies(0, 50));
-    assertThat(listHealthCauses(1)).doesNotContain(HealthCause.SUBSCRIPTIONS_NOT_COPIED);
-  }
-
-  /** Group 1 copies from group 2, which answers but has never heard of the subscription either. */
-  @Test
-  void messagesDoNotExpireWhileTheNextGroupCannotPassSubscriptionsOn() {
-    setShortRetention();
-    scenario.runForMs(1000);
-    Runnable restartFirst = stopNodes(1, 3);
-    Runnable restartSecond = stopNodes(2, 3);
-    subscribeBriefly(builder -> builder);
-    Runnable restartThird = stopNodes(0, 3);
-    restartFirst.run();
-    restartSecond.run();
-    topic.sendBodies(topic.listKeys().get(1), listBodies(0, 50));
-    scenario.runForMs(20_000);
-
-    restartThird.run();
-    scenario.runForMs(10_000);
-    startConsumer(new ScriptedClient(scenario), builder -> builder);
-    scenario.runForMs(5000);
-
-    assertThat(handledBodies).isEqualTo(listBodies(0, 50));
-  }
-
-  @Test
-  void copyThatALimitRefusesIsReportedAndRetainsItsMessages() {
-    scenario.awaitResult(
-        admin.alterTopicAsync(NAME, TopicSettings.NONE.withRetention(Duration.ofSeconds(10))));
-    sendToEachQueue(listBodies(0, 5));
-    reportBudget(2, 8192);
-    OffsetCommit commit = new OffsetCommit(getQueueId(0), 0, 0, false, false);
-    callLeader(
-        0, FrameType.COMMIT_OFFSETS, new CommitOffsetsRequest(NAME, 0, List.of(commit)), _ -> true);
-    scenario.runForMs(20_000);
-    assertThat(hasSubscription(1)).as("the group that copies from group 2").isTrue();
-    assertThat(hasSubscription(2)).isFalse();
-    assertThat(listHealthCauses(2)).contains(HealthCause.SUBSCRIPTIONS_NOT_COPIED);
-
-    reportBudget(2, 4L << 30);
-    scenario.runForMs(15_000);
-    startConsumer(new ScriptedClient(scenario), builder -> builder);
-
-    assertEachQueueDelivers(listBodies(0, 5));
-    assertThat(listHealthCauses(2)).doesNotContain(HealthCause.SUBSCRIPTIONS_NOT_COPIED);
-  }
-
-  @Test
-  void messagesThatPrecedeAnUnknownSubscriptionDoNotExpire() {
-    scenario.awaitResult(
-        admin.alterTopicAsync(NAME, TopicSettings.NONE.withRetention(Duration.ofSeconds(30))));
-    topic.sendBodies(topic.listKeys().get(1), listBodies(0, 5));
-    scenario.runForMs(12_000);
-    Runnable restartOthers = subscribeUnknownToGroupOne(builder -> builder);
-    scenario.runForMs(30_000);
-
-    restartOthers.run();
-    scenario.runForMs(10_000);
-    startConsumer(new ScriptedClient(scenario), builder -> builder);
-    scenario.runForMs(5000);
-
-    assertThat(handledBodies).isEqualTo(listBodies(0, 5));
-  }
-
-  @Test
-  void expiryResumesAfterTheOutageOfAnotherGroup() {
-    setShortRetention();
-    scenario.runForMs(1000);
-    Runnable restart = stopNodes(0, 3);
-    topic.sendBodies(topic.listKeys().get(1), listBodies(0, 5));
-    scenario.runForMs(12_000);
-    assertThat(getLeader(1).getQueues().hasRetainedMessages(getQueueId(1))).isTrue();
-
-    restart.run();
-    scenario.runForMs(12_000);
-
-    assertThat(getLeader(1).getQueues().hasRetainedMessages(getQueueId(1))).isFalse();
-  }
-
-  @Test
-  void rocketMqGroupChoosesItsStartExceptInAGroupThatHasMissedIt() {
-    Runnable restart = stopNodes(1, 2);
-    OffsetCommit commit = new OffsetCommit(getQueueId(0), 1, 0, false, false);
-    callLeader(
-        0, FrameType.COMMIT_OFFSETS, new CommitOffsetsRequest(NAME, 0, List.of(commit)), _ -> true);
-    scenario.runForMs(5000);
-    restart.run();
-
-    assertThat(readOffset(1)).isZero();
-    assertThat(hasSubscription(2)).isTrue();
-    assertThat(readOffset(2)).isEqualTo(QueueDescription.NO_SUBSCRIPTION);
-  }
-
-  @Test
-  void rocketMqGroupWhoseChoiceAnOutageHasPreventedSkipsNothing() {
-    OffsetCommit commit = new OffsetCommit(getQueueId(0), 1, 0, false, false);
-    callLeader(
-        0, FrameType.COMMIT_OFFSETS, new CommitOffsetsRequest(NAME, 0, List.of(commit)), _ -> true);
-    scenario.runUntil("the subscription is copied", () -> hasSubscription(2));
-    Runnable restart = stopNodes(2, 2);
-    scenario.runForMs(5000);
-    restart.run();
-    topic.sendBodies(topic.listKeys().get(2), listBodies(0, 5));
-    scenario.runForMs(2000);
-
-    assertThat(readOffset(2)).isZero();
   }
 
   @Test
@@ -404,195 +78,385 @@ class PartialSubscriptionScenarioTest {
   }
 
   @Test
-  void deletionThatReachesOneGroupReachesAll() {
+  void onlyCreationAndDeletionNeedTheController() {
     subscribeBriefly(builder -> builder);
-    deleteInGroup(0);
-    scenario.runForMs(3000);
+    Runnable restart = stopController();
+    sendToEachQueue(listBodies(0, 5));
 
-    assertThatThrownBy(() -> getLag(NAME)).hasMessageContaining("does not exist");
+    assertThatThrownBy(() -> subscribeGroup("other"))
+        .hasMessageContaining("can only be created by the controller");
+    assertThatThrownBy(() -> scenario.awaitResult(groups.deleteSubscriptionAsync(NAME, NAME)))
+        .hasMessageContaining("controller");
+    startConsumer(new ScriptedClient(scenario), builder -> builder);
+    assertEachQueueDelivers(listBodies(0, 5));
+
+    restart.run();
+    scenario.runForMs(5000);
+    assertThat(getTable(0).getTopic(topic.metadata.topicId()).byConsumerGroup())
+        .containsOnlyKeys(NAME);
     scenario.checkPromises();
   }
 
   @Test
-  void deletionThatAGroupHasMissedDoesNotRemoveALaterSubscription() {
+  void rocketMqCommitToAnExistingSubscriptionContinuesWithoutTheController() {
+    int otherQueueId =
+        new ScriptedTopic(scenario, "other", GROUP_COUNT)
+            .metadata
+            .listRanges(0)
+            .getFirst()
+            .firstQueueId();
     subscribeBriefly(builder -> builder);
+    sendToEachQueue(listBodies(0, 5));
+    var _ = stopController();
+
+    CommitOffsetsResponse response =
+        callLeader(
+            0,
+            FrameType.COMMIT_OFFSETS,
+            new CommitOffsetsRequest(
+                NAME,
+                0,
+                List.of(
+                    new OffsetCommit(getQueueId(0), 0, 3, false, false),
+                    new OffsetCommit(otherQueueId, 0, 0, false, false))),
+            CommitOffsetsResponse::decode);
+
+    assertThat(response.ignoredIndexes()).containsExactly(1);
+    assertThat(readOffset(0)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiryContinuesWithoutEitherTheControllerOrAnotherGroup(boolean stopsController) {
+    setShortRetention();
+    scenario.runForMs(1000);
+    var _ = stopsController ? stopController() : stopNodes(0, 3);
+
+    topic.sendBodies(topic.listKeys().get(1), listBodies(0, 5));
+    scenario.runForMs(12_000);
+
+    assertThat(getLeader(1).getQueues().hasRetainedMessages(getQueueId(1))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiryResumesWhenEitherTheControllerOrTheOtherGroupReturns(boolean restartsController) {
+    setShortRetention();
+    scenario.runForMs(1000);
+    Runnable restartControllerNode = stopNodes(2, 1);
+    Runnable restartGroup = stopNodes(0, 3);
+    topic.sendBodies(topic.listKeys().get(1), listBodies(0, 5));
+    scenario.runForMs(12_000);
+    assertThat(getLeader(1).getQueues().hasRetainedMessages(getQueueId(1))).isTrue();
+
+    // The group returns without its controller node.
+    var _ = stopNodes(0, 1);
+    (restartsController ? restartControllerNode : restartGroup).run();
+    scenario.runForMs(15_000);
+
+    assertThat(getLeader(1).getQueues().hasRetainedMessages(getQueueId(1))).isFalse();
+  }
+
+  /** The isolated group serves producers, but has not applied the subscription. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isolatedGroupNeitherExpiresNorSkipsNorReplays(boolean startsAtLatest) {
+    setShortRetention();
+    sendToEachQueue(startsAtLatest ? List.of("old") : List.of());
+    var _ = scenario.beginMajorityOutage();
+    Runnable heal = isolateGroup(1);
+    subscribeBriefly(builder -> startsAtLatest ? builder.startAtLatest() : builder);
+    sendToEachQueue(listBodies(0, 5));
+    scenario.runForMs(20_000);
+    assertThat(hasSubscription(1)).isFalse();
+
+    heal.run();
+    startConsumer(new ScriptedClient(scenario), ConsumerBuilder::startAtLatest);
+
+    assertEachQueueDelivers(listBodies(0, 5));
+    scenario.checkPromises();
+  }
+
+  @Test
+  void startInAGroupThatHasMissedTheCreationFailsAndLaterKeepsTheOrder() {
+    String key = topic.listKeys().get(1);
+    topic.sendBodies(key, listBodies(0, 5));
+    scenario.runForMs(12_000);
+    Runnable restartOthers = subscribeUnknownToGroupOne(builder -> builder);
+
+    assertThatThrownBy(() -> startConsumer(topic.sender, ConsumerBuilder::startAtLatest))
+        .hasMessageContaining("can only be created by the controller");
+    topic.sendBodies(key, listBodies(5, 10));
+    restartOthers.run();
+    scenario.awaitRecovery();
+    startConsumer(new ScriptedClient(scenario), ConsumerBuilder::startAtLatest);
+    scenario.runForMs(5000);
+
+    assertThat(handledBodies).isEqualTo(listBodies(0, 10));
+  }
+
+  /** All clocks of group 1 are behind when the messages arrive, and it cannot ask anyone then. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, false"})
+  void startAtLatestCoversAGroupWhoseClocksChangeDuringItsIsolation(
+      boolean stepsBeforeIsolation, boolean isCorrected) {
+    var _ = scenario.beginMajorityOutage();
+    stepClocks(1, stepsBeforeIsolation ? -30_000 : 0);
+    scenario.runForMs(35_000);
+    Runnable heal = isolateGroup(1);
+    stepClocks(1, stepsBeforeIsolation ? 0 : -30_000);
+    scenario.runForMs(35_000);
+    subscribeBriefly(ConsumerBuilder::startAtLatest);
+    sendToEachQueue(listBodies(0, 50));
+    stepClocks(1, isCorrected ? 30_000 : 0);
+    stopNodes(1, 3).run();
+    scenario.runForMs(5000);
+
+    heal.run();
+    scenario.runForMs(5000);
+    startConsumer(new ScriptedClient(scenario), ConsumerBuilder::startAtLatest);
+
+    assertEachQueueDelivers(listBodies(0, 50));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-30_000, 30_000})
+  void startAtLatestIsExactInAGroupWithSkewedClocks(int stepMs) {
+    // The workload's timers would fire early.
+    scenario.workload.stopSending();
+    scenario.runForMs(60_000);
+    var _ = scenario.beginMajorityOutage();
+    stepClocks(1, stepMs);
+    scenario.runForMs(35_000);
+    sendToEachQueue(List.of("old"));
+
+    startConsumer(topic.sender, ConsumerBuilder::startAtLatest);
+    sendToEachQueue(listBodies(0, 5));
+
+    assertEachQueueDelivers(listBodies(0, 5));
+  }
+
+  @Test
+  void startAtATimeSkipsNothingInAnyGroup() {
+    var _ = scenario.beginMajorityOutage();
+    stepClocks(1, -30_000);
+    scenario.runForMs(35_000);
+    sendToEachQueue(List.of("old"));
+    scenario.runForMs(3000);
+    long startNanos = scenario.kernel.getTimeNanos();
+    sendToEachQueue(listBodies(0, 5));
+    scenario.runForMs(5000);
+    JoinGroupRequest join =
+        new JoinGroupRequest(
+            NAME,
+            1,
+            topic.metadata.version(),
+            StartPosition.LATEST,
+            List.of(new TopicSubscription(topic.metadata.topicId(), List.of())));
+    long ageMs = (scenario.kernel.getTimeNanos() - startNanos) / Kernel.MILLISECOND;
+
+    callLeader(0, FrameType.JOIN_GROUP, new TimedJoinRequest(join, ageMs), _ -> true);
+    scenario.runForMs(1000);
+
+    assertThat(IntStream.range(0, GROUP_COUNT).mapToObj(this::readOffset)).containsOnly(1L);
+  }
+
+  @Test
+  void groupThatHasMissedADeletionAndARecreationDiscardsTheOldProgress() {
+    sendToEachQueue(listBodies(0, 5));
+    subscribeBriefly(ConsumerBuilder::startAtLatest);
     Runnable restart = stopNodes(1, 2);
     deleteInGroup(0);
-    scenario.runForMs(3000);
     subscribeBriefly(builder -> builder);
     restart.run();
+    scenario.runForMs(5000);
 
-    sendToEachQueue(listBodies(0, 5));
-    scenario.runForMs(3000);
+    startConsumer(new ScriptedClient(scenario), ConsumerBuilder::startAtLatest);
 
-    assertThat(getLag(NAME)).isEqualTo(5 * GROUP_COUNT);
-    startConsumer(topic.sender, builder -> builder);
+    assertEachQueueDelivers(listBodies(0, 5));
     scenario.checkPromises();
   }
 
-  /** The property {@code scenario.seed} selects other operations. */
   @Test
-  void randomStartsAndDeletionsDuringOutagesSkipNothing() {
-    SeededRandom random = scenario.kernel.getRandom();
-    Map<Integer, Runnable> restartsByGroupId = new TreeMap<>();
-    List<String> expectedBodies = new ArrayList<>();
-    boolean isSubscribed = false;
-    for (int step = 0; step < 60; step++) {
-      int groupId = random.nextInt(GROUP_COUNT);
-      int action = random.nextInt(10);
-      if (restartsByGroupId.containsKey(groupId)) {
-        restartsByGroupId.remove(groupId).run();
-        scenario.runUntil(
-            "the group has a leader", () -> getGroup(groupId).findLeader().isPresent());
-      } else if (action < 3 && restartsByGroupId.size() < GROUP_COUNT - 1) {
-        restartsByGroupId.put(groupId, stopNodes(groupId, 2 + random.nextInt(2)));
-      } else if (action < 5) {
-        subscribeBriefly(
-            random.nextBoolean() ? ConsumerBuilder::startAtLatest : builder -> builder);
-        isSubscribed = true;
-      } else if (action == 5) {
-        deleteInGroup(groupId);
-        isSubscribed = false;
-        expectedBodies.clear();
-      } else {
-        topic.sendBodies(topic.listKeys().get(groupId), List.of("message-" + step));
-        if (isSubscribed) {
-          expectedBodies.add("message-" + step);
-        }
-      }
-      scenario.runForMs(random.nextLogUniform(1, 3000));
+  void subscriptionWithAMemberInAnotherGroupSurvivesItsDeletion() {
+    setShortRetention();
+    ScriptedClient client = new ScriptedClient(scenario);
+    new UndoList().blockBothDirections(listHosts(0), List.of(client.machine.getHost()));
+    startConsumer(client, builder -> builder);
+
+    deleteInGroup(0);
+    scenario.runForMs(1000);
+    sendToEachQueue(listBodies(0, 5));
+    scenario.runForMs(12_000);
+
+    assertThat(handledBodies).hasSize(5 * (GROUP_COUNT - 1));
+    assertThat(getLag(NAME)).isEqualTo(5);
+  }
+
+  @Test
+  void delayedRequestsToTheControllerUndoNoLaterChange() {
+    List<ChangeSubscriptionsRequest> requests = new ArrayList<>();
+    scenario.observeRequests(
+        FrameType.CHANGE_SUBSCRIPTIONS,
+        body -> requests.add(ChangeSubscriptionsRequest.decode(body.slice())));
+    subscribeBriefly(builder -> builder);
+    scenario.awaitResult(groups.deleteSubscriptionAsync(NAME, NAME));
+    List<ChangeSubscriptionsRequest> delayed = List.copyOf(requests);
+    assertThat(delayed)
+        .extracting(ChangeSubscriptionsRequest::action)
+        .contains(Action.CREATE, Action.DELETE);
+
+    repeatRequests(delayed, Action.CREATE);
+    assertThat(hasSubscription(0)).isFalse();
+    subscribeBriefly(builder -> builder);
+    repeatRequests(delayed, Action.DELETE);
+    assertThat(hasSubscription(0)).isTrue();
+  }
+
+  @Test
+  void filterReachesAGroupWithoutMembersAndCanChangeWithoutTheController() {
+    ScriptedClient client = new ScriptedClient(scenario);
+    new UndoList().blockBothDirections(listHosts(1), List.of(client.machine.getHost()));
+    Function<String, Consumer> starter =
+        tag ->
+            scenario.awaitResult(
+                client.client.newConsumer(NAME).topic(NAME, tag).startAsync(_ -> {}));
+    scenario.awaitResult(starter.apply("created").closeAsync());
+    assertThat(listTags(1)).containsExactly("created");
+
+    var _ = scenario.beginMajorityOutage();
+    Runnable restart = stopController();
+    scenario.runForMs(3000);
+    var _ = starter.apply("paid");
+    restart.run();
+    scenario.runForMs(4000);
+
+    assertThat(listTags(1)).containsExactly("paid");
+  }
+
+  @Test
+  void splitDuringTheIsolationOfAGroupKeepsTheStart() {
+    sendToEachQueue(List.of("old"));
+    Runnable heal = isolateGroup(1);
+    subscribeBriefly(ConsumerBuilder::startAtLatest);
+    sendToEachQueue(listBodies(0, 5));
+    heal.run();
+    scenario.workload.getChecker().expectSplits();
+    scenario.awaitResult(admin.getGrowth().raiseQueueCountAsync(NAME, 4 * GROUP_COUNT));
+
+    startConsumer(new ScriptedClient(scenario), ConsumerBuilder::startAtLatest);
+
+    assertEachQueueDelivers(listBodies(0, 5));
+  }
+
+  /** The source cannot create the subscription, so the targets start the moved queues. */
+  @Test
+  void moveFromAGroupThatLacksTheSubscriptionKeepsTheStart() {
+    sendToEachQueue(List.of("old"));
+    scenario.runForMs(1000);
+    reportBudget(2, 4L << 20);
+    for (int index = 0; index < 300; index++) {
+      commitOffset("filler-" + index, 0);
     }
-    restartsByGroupId.values().forEach(Runnable::run);
+    ScriptedClient client = new ScriptedClient(scenario);
+    new UndoList().blockBothDirections(listHosts(2), List.of(client.machine.getHost()));
+    scenario.awaitResult(startConsumer(client, ConsumerBuilder::startAtLatest).closeAsync());
+    sendToEachQueue(listBodies(0, 5));
+    assertThat(hasSubscription(2)).isFalse();
+
+    scenario.workload.getChecker().expectSplits();
+    scenario.awaitResult(admin.getGrowth().setGroupStatusAsync(2, GroupStatus.DRAINING));
+    scenario.runUntil(
+        "the topic has left group 2",
+        () -> getLeader(0).getMetadata().getTopic(NAME).listRanges(2).isEmpty());
+    startConsumer(new ScriptedClient(scenario), ConsumerBuilder::startAtLatest);
+
+    assertEachQueueDelivers(listBodies(0, 5));
+  }
+
+  @Test
+  void deletedTopicLeavesNoSubscriptionToItsSuccessor() {
+    subscribeBriefly(builder -> builder);
+    long sizeBytes = getTable(0).sizeBytes();
+    Runnable restart = stopNodes(1, 2);
+
+    scenario.awaitResult(admin.deleteTopicAsync(NAME));
+    int topicId = new ScriptedTopic(scenario, NAME, GROUP_COUNT).metadata.topicId();
+    restart.run();
     scenario.awaitRecovery();
     scenario.runForMs(3000);
 
-    assertThat(IntStream.range(0, GROUP_COUNT).mapToObj(this::hasSubscription).distinct())
-        .hasSize(1);
-    startConsumer(topic.sender, ConsumerBuilder::startAtLatest);
-    scenario.runForMs(3000);
-    assertThat(handledBodies).containsAll(expectedBodies);
-    scenario.checkPromises();
+    assertThat(getTable(1)).isEqualTo(getTable(0));
+    assertThat(getTable(1).byTopicId()).doesNotContainKeys(topicId, topic.metadata.topicId());
+    assertThat(getTable(1).sizeBytes()).isLessThan(sizeBytes);
   }
 
-  private ReplicaGroup getGroup(int groupId) {
-    return scenario.cluster.getBrokerGroups().get(groupId);
-  }
-
-  private Broker getLeader(int groupId) {
-    return Scenario.getReplica(getGroup(groupId).findLeader().orElseThrow()).getStateMachine();
-  }
-
-  private List<HealthCause> listHealthCauses(int groupId) {
-    return getLeader(groupId).listHealthIssues().stream().map(HealthIssue::cause).toList();
-  }
-
-  /** Uses an id that no node has, because a node would report its own budget again. */
-  private void reportBudget(int groupId, long budgetBytes) {
-    callLeader(
-        groupId, FrameType.REPORT_BUDGET, new ReportBudgetRequest(999, budgetBytes), _ -> true);
-  }
-
-  private void setShortRetention() {
-    scenario.awaitResult(
-        admin.alterTopicAsync(NAME, TopicSettings.NONE.withRetention(Duration.ofSeconds(1))));
-  }
-
-  /** Leaves only group 1 running, and returns the action that restarts the others. */
-  private Runnable subscribeUnknownToGroupOne(UnaryOperator<ConsumerBuilder> configuration) {
-    Runnable restart = stopNodes(1, 3);
-    subscribeBriefly(configuration);
-    List<Runnable> restarts = List.of(stopNodes(0, 3), stopNodes(2, 3));
-    restart.run();
+  /** Leaves each group its majority. Returns the action that restarts the nodes. */
+  private Runnable stopController() {
+    List<Runnable> restarts = List.of(stopNodes(0, 1), stopNodes(2, 1));
     return () -> restarts.forEach(Runnable::run);
   }
 
-  private boolean hasSubscription(int groupId) {
-    return getLeader(groupId).getConsumers().getState().findProgress(NAME, getQueueId(groupId))
-        != null;
+  /** Blocks the links to all other nodes, until the result is run. Clients still reach it. */
+  private Runnable isolateGroup(int groupId) {
+    Runnable heal =
+        new UndoList()
+            .blockBothDirections(
+                listHosts(groupId),
+                IntStream.range(0, GROUP_COUNT)
+                    .filter(otherId -> otherId != groupId)
+                    .boxed()
+                    .flatMap(otherId -> listHosts(otherId).stream())
+                    .toList());
+    // The controller may have to elect another leader.
+    scenario.runForMs(4000);
+    return heal;
   }
 
-  private void deleteInGroup(int groupId) {
+  private void stepClocks(int groupId, long stepMs) {
+    getGroup(groupId).getMachines().forEach(machine -> machine.getClock().stepWallTime(stepMs));
+  }
+
+  private void subscribeGroup(String name) {
+    scenario.awaitResult(
+        topic
+            .sender
+            .client
+            .newConsumer(name)
+            .topics(NAME)
+            .startAsync(_ -> {})
+            .thenCompose(Consumer::closeAsync));
+  }
+
+  private void commitOffset(String consumerGroup, int groupId) {
+    OffsetCommit commit = new OffsetCommit(getQueueId(groupId), 0, 0, false, false);
     callLeader(
         groupId,
-        FrameType.DELETE_SUBSCRIPTION,
-        new SubscriptionId(NAME, topic.metadata.topicId()),
+        FrameType.COMMIT_OFFSETS,
+        new CommitOffsetsRequest(consumerGroup, 0, List.of(commit)),
         _ -> true);
   }
 
-  /** Tries the group's nodes in quick succession, until one answers without an error. */
-  private <T> T callLeader(
-      int groupId, FrameType type, Encodable body, Function<ByteBuf, T> decoder) {
-    List<Machine> machines = getGroup(groupId).getMachines();
-    for (int attempt = 0; attempt < 10_000; attempt++) {
-      CompletableFuture<Optional<T>> response = new CompletableFuture<>();
-      SingleRequest.sendRequest(
-          topic.sender.machine.getHost(),
-          new EventLoop(topic.sender.process.getProcess(), () -> {}),
-          machines.get(attempt % machines.size()),
-          type,
-          body,
-          bytes -> response.complete(Optional.of(decoder.apply(bytes))),
-          (_, _) -> response.complete(Optional.empty()));
-      Optional<T> result = scenario.awaitResult(response);
-      if (result.isPresent()) {
-        return result.get();
-      }
-      scenario.runForMs(1);
-    }
-    throw new AssertionError("group " + groupId + " has not served " + type);
+  private void repeatRequests(List<ChangeSubscriptionsRequest> requests, Action action) {
+    requests.stream()
+        .filter(request -> request.action() == action)
+        .forEach(
+            request ->
+                callLeader(
+                    scenario.cluster.getControllerGroup(),
+                    FrameType.CHANGE_SUBSCRIPTIONS,
+                    request,
+                    _ -> true));
+    scenario.runForMs(1000);
   }
 
-  private int getQueueId(int groupId) {
-    return topic.metadata.listRanges(groupId).getFirst().firstQueueId();
-  }
-
-  private long readOffset(int groupId) {
-    return callLeader(
-            groupId,
-            FrameType.GET_OFFSETS,
-            new GetOffsetsRequest(NAME, 0, getQueueId(groupId)),
-            GetOffsetsResponse::decode)
-        .offsets()
-        .watermark();
-  }
-
-  private List<Host> listHosts(int groupId) {
-    return getGroup(groupId).getMachines().stream().map(Machine::getHost).toList();
-  }
-
-  /** Returns the action that restarts the nodes. */
-  private Runnable stopNodes(int groupId, int nodeCount) {
-    // The workload's timers are excused for the rest of the run.
-    var _ = scenario.beginMajorityOutage();
-    List<Runnable> restarts =
-        getGroup(groupId).getMachines().stream().limit(nodeCount).map(Scenario::stopNode).toList();
-    return () -> restarts.forEach(Runnable::run);
-  }
-
-  private void subscribeBriefly(UnaryOperator<ConsumerBuilder> configuration) {
-    scenario.awaitResult(startConsumer(topic.sender, configuration).closeAsync());
-  }
-
-  private Consumer startConsumer(
-      ScriptedClient host, UnaryOperator<ConsumerBuilder> configuration) {
-    return scenario.awaitResult(
-        configuration
-            .apply(host.client.newConsumer(NAME).topics(NAME))
-            .startAsync(message -> handledBodies.add(message.getBodyAsString())));
-  }
-
-  private void sendToEachQueue(List<String> bodies) {
-    topic.listKeys().forEach(key -> topic.sendBodies(key, bodies));
-  }
-
-  private long getLag(String consumerGroup) {
-    return scenario.awaitResult(groups.listSubscriptionsAsync(consumerGroup)).getFirst().lag();
-  }
-
-  private void assertEachQueueDelivers(List<String> bodies) {
-    scenario.runForMs(5000);
-    assertThat(handledBodies)
-        .containsExactlyInAnyOrderElementsOf(
-            Collections.nCopies(GROUP_COUNT, bodies).stream().flatMap(List::stream).toList());
+  private List<String> listTags(int groupId) {
+    return getLeader(groupId)
+        .getConsumers()
+        .getState()
+        .getDirectory()
+        .findSubscription(new SubscriptionId(NAME, topic.metadata.topicId()))
+        .getTagFilter()
+        .getTags();
   }
 }

@@ -199,6 +199,40 @@ class RestoreScenarioTest {
     assertThat(topic.startConsumer().awaitBodies(1)).containsExactly("open");
   }
 
+  /** Group 0 has the controller's majority, so its restore loses the creation there too. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void restoreKeepsASubscriptionFromAfterTheBackup(int groupId) {
+    Scenario scenario = createIdleScenario(2);
+    ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 2);
+    topic.listKeys().forEach(key -> topic.sendBodies(key, List.of("old")));
+    scenario.runForMs(1000);
+    List<Disk.Image> backup = createBackup(scenario);
+    scenario.awaitResult(
+        topic
+            .sender
+            .client
+            .newConsumer("scripted")
+            .topics("scripted")
+            .startAtLatest()
+            .startAsync(_ -> {})
+            .thenCompose(Consumer::closeAsync));
+
+    List<Runnable> starts =
+        scenario.cluster.getMachines().stream().map(Scenario::stopNode).toList();
+    for (Machine machine : scenario.cluster.getBrokerGroups().get(groupId).getMachines()) {
+      machine
+          .getDisk()
+          .restoreImage(backup.get(machine.getConfig().nodeId()), /* isInPlace= */ false);
+    }
+    scenario.cluster.forgetHistory();
+    starts.forEach(Runnable::run);
+    scenario.runForMs(20_000);
+    topic.listKeys().forEach(key -> topic.sendBodies(key, List.of("new")));
+
+    assertThat(topic.startConsumer().awaitBodies(2)).containsExactly("new", "new");
+  }
+
   @Test
   void restoreOfTheSourceOfAMoveLeavesNoGap() {
     Scenario scenario = createIdleScenario(2);

@@ -9,7 +9,6 @@ import io.pomelo.broker.Broker;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.TopicSettings;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
@@ -18,7 +17,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * A topic cannot expire while another of its broker groups is down, but must not fill the disks.
+ * A topic cannot expire while both the controller and another of its broker groups are down, but
+ * must not fill the disks.
  */
 class SharedTopicOutageScenarioTest {
   private static final int DISK_BUDGET_BYTES = 48 << 20;
@@ -31,7 +31,7 @@ class SharedTopicOutageScenarioTest {
   @Test
   void outageRefusesOnlyTheHeavyTopicAndKeepsItsMessages() {
     ScriptedTopic lightTopic = new ScriptedTopic(scenario, "light", 2);
-    Runnable restart = stopOtherGroup(TopicSettings.NONE);
+    Runnable restart = stopOtherGroupAndController(TopicSettings.NONE);
 
     assertThatThrownBy(this::sendOneDiskBudget)
         .hasMessageContaining("subscriptions of another broker group");
@@ -48,9 +48,6 @@ class SharedTopicOutageScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "broker-outage-stalls-shared-topics",
-      message = "subscriptions of another broker group")
   void consumedTopicAcceptsSendsThroughoutTheOutage() {
     var _ = stopOtherGroup(TopicSettings.NONE);
 
@@ -60,7 +57,7 @@ class SharedTopicOutageScenarioTest {
   @Test
   void topicThatDropsItsBacklogAcceptsSendsThroughoutTheOutage() {
     var _ =
-        stopOtherGroup(
+        stopOtherGroupAndController(
             TopicSettings.NONE
                 .withBacklogPolicy(BacklogPolicy.DROP)
                 .withRetention(Duration.ofDays(1)));
@@ -80,7 +77,7 @@ class SharedTopicOutageScenarioTest {
     historyTopic.startConsumer();
     sendOneDiskBudget(historyTopic);
     var _ =
-        stopOtherGroup(
+        stopOtherGroupAndController(
             TopicSettings.NONE
                 .withBacklogPolicy(BacklogPolicy.DROP)
                 .withRetention(Duration.ofDays(1)));
@@ -91,6 +88,13 @@ class SharedTopicOutageScenarioTest {
         .isZero();
     assertThat(refusal).hasMessageContaining("subscriptions of another broker group");
     historyTopic.sendBodies(historyTopic.listKeys().getFirst(), List.of("accepted"));
+  }
+
+  /** Node 0 belongs to the controller and to group 0, which keeps its majority. */
+  private Runnable stopOtherGroupAndController(TopicSettings settings) {
+    Runnable restart = stopOtherGroup(settings);
+    var _ = Scenario.stopNode(scenario.cluster.getMachines().getFirst());
+    return restart;
   }
 
   /**

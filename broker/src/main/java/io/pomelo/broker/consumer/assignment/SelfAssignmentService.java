@@ -9,7 +9,7 @@ import io.pomelo.broker.consumer.state.SelfAssignment.QueueLock;
 import io.pomelo.broker.consumer.state.SelfAssignment.SplitFence;
 import io.pomelo.broker.consumer.state.Subscription;
 import io.pomelo.broker.consumer.state.TopicLookup;
-import io.pomelo.broker.consumer.subscription.SubscriptionSynchronizer;
+import io.pomelo.broker.consumer.subscription.SubscriptionService;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
@@ -49,6 +49,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +73,7 @@ public final class SelfAssignmentService {
   private final BrokerContext context;
   private final QueueTable queueTable;
   private final GroupState state;
-  private final SubscriptionSynchronizer synchronizer;
+  private final SubscriptionService subscriptions;
   private final GroupDirectory directory;
   private final QueuePositions positions;
   private final LegacyCommits legacyCommits;
@@ -89,8 +90,8 @@ public final class SelfAssignmentService {
       BrokerContext context,
       QueueTable queueTable,
       GroupState state,
-      SubscriptionSynchronizer synchronizer) {
-    this.synchronizer = synchronizer;
+      SubscriptionService subscriptions) {
+    this.subscriptions = subscriptions;
     this.context = context;
     this.queueTable = queueTable;
     this.state = state;
@@ -107,22 +108,9 @@ public final class SelfAssignmentService {
     dispatcher.registerLeaderHandler(
         FrameType.GET_OFFSETS, GetOffsetsRequest::decode, this::handleGetOffsets);
     dispatcher.registerLeaderHandler(
-        FrameType.COMMIT_OFFSETS,
-        CommitOffsetsRequest::decode,
-        (request, commit) ->
-            proposeRequest(
-                request, CommandType.COMMIT_OFFSETS, commit, commit.requiredMetadataVersion()));
+        FrameType.COMMIT_OFFSETS, CommitOffsetsRequest::decode, this::handleCommit);
     dispatcher.registerLeaderHandler(
-        FrameType.LOCK_QUEUES,
-        LockQueuesRequest::decode,
-        (request, lock) -> {
-          lock.queueIds().forEach(queueId -> checkSubscriptionKnown(lock.consumerGroup(), queueId));
-          proposeRequest(
-              request,
-              CommandType.LOCK_QUEUES,
-              state.getMigration().prepareLocks(lock),
-              lock.requiredMetadataVersion());
-        });
+        FrameType.LOCK_QUEUES, LockQueuesRequest::decode, this::handleLocks);
     dispatcher.registerCommandHandler(
         CommandType.COMMIT_OFFSETS, command -> applyRequest(command, this::commitOffsets));
     dispatcher.registerCommandHandler(
@@ -165,11 +153,43 @@ public final class SelfAssignmentService {
     }
   }
 
-  private void handleGetOffsets(Request request, GetOffsetsRequest query) {
-    runAfterConfirmation(
+  private void handleCommit(Request request, CommitOffsetsRequest commit) {
+    TopicLookup.checkVersion(queueTable, commit.requiredMetadataVersion());
+    subscriptions.prepareQueues(
         request,
-        query,
-        () -> request.sendResponse(readOffsets(query.consumerGroup(), query.queueId())));
+        commit.consumerGroup(),
+        commit.commits().stream().map(OffsetCommit::queueId),
+        () -> context.proposer().proposeRequest(request, CommandType.COMMIT_OFFSETS, commit));
+  }
+
+  private void handleLocks(Request request, LockQueuesRequest lock) {
+    TopicLookup.checkVersion(queueTable, lock.requiredMetadataVersion());
+    subscriptions.prepareQueues(
+        request,
+        lock.consumerGroup(),
+        lock.release() ? Stream.empty() : lock.queueIds().stream(),
+        () ->
+            context
+                .proposer()
+                .proposeRequest(
+                    request, CommandType.LOCK_QUEUES, state.getMigration().prepareLocks(lock)));
+  }
+
+  private void handleGetOffsets(Request request, GetOffsetsRequest query) {
+    TopicLookup.checkVersion(queueTable, query.requiredMetadataVersion());
+    Runnable read =
+        () ->
+            runAfterConfirmation(
+                request,
+                query,
+                () -> request.sendResponse(readOffsets(query.consumerGroup(), query.queueId())));
+    TopicMetadata topic = queueTable.findTopic(query.queueId());
+    if (topic == null || query.consumerGroup().isEmpty()) {
+      read.run();
+    } else {
+      subscriptions.prepareOffsetQuery(
+          request, new SubscriptionId(query.consumerGroup(), topic.topicId()), read);
+    }
   }
 
   /** Most pulls change no state, and need no command. */
@@ -235,7 +255,6 @@ public final class SelfAssignmentService {
     if (topic != null && !query.consumerGroup().isEmpty()) {
       // A consumer that is told of no subscription may start at the queue's end.
       TopicLookup.checkInherited(queueTable, topic);
-      checkSubscriptionKnown(query.consumerGroup(), query.queueId());
     }
     context
         .log()
@@ -259,20 +278,6 @@ public final class SelfAssignmentService {
     return "the topic of queue " + queueId + " was deleted";
   }
 
-  /** A new leader may be about to copy a subscription that was created during the election. */
-  private void checkSubscriptionKnown(String consumerGroup, int queueId) {
-    TopicMetadata topic = queueTable.findTopic(queueId);
-    if (synchronizer.isAwaitingFirstRound()
-        && topic != null
-        && findSubscription(consumerGroup, queueId) == null) {
-      throw new PomeloException(
-          ErrorCode.METADATA_STALE,
-          "the leader is still asking other broker groups for the subscriptions of consumer group '"
-              + consumerGroup
-              + "'");
-    }
-  }
-
   private GetOffsetsResponse readOffsets(String consumerGroup, int queueId) {
     long watermark = state.getWatermark(consumerGroup, queueId);
     Subscription subscription = findSubscription(consumerGroup, queueId);
@@ -283,9 +288,8 @@ public final class SelfAssignmentService {
     }
     if (watermark == QueueDescription.NO_SUBSCRIPTION
         && !consumerGroup.isEmpty()
-        && synchronizer
-            .getHorizon()
-            .mayHaveStarted(Objects.requireNonNull(queueTable.findTopic(queueId)), subscription)) {
+        && subscriptions.mayHaveStarted(
+            Objects.requireNonNull(queueTable.findTopic(queueId)), subscription)) {
       watermark = 0;
     }
     QueueIndexStore index = queueTable.getIndexStore();
@@ -296,12 +300,7 @@ public final class SelfAssignmentService {
             queueId, index.getStartOffset(queueId), index.getEndOffset(queueId), watermark),
         subscription != null && subscription.getSelfAssignment().isReset(queueId),
         context.recordIds().getRestoreGeneration(),
-        subscription == null
-            ? 0
-            : synchronizer
-                .getHorizon()
-                .getCreationTimeMs(
-                    Objects.requireNonNull(queueTable.findTopic(queueId)), subscription),
+        subscription == null ? 0 : subscriptions.getCreationTimeMs(subscription),
         requiresConfirmation,
         subscription != null && awaitsHandover(subscription, queueId),
         queueTable.listOffsetEpochs(queueId),
@@ -332,12 +331,6 @@ public final class SelfAssignmentService {
 
   private boolean hasFormatVersion3() {
     return context.log().getFormatVersion() >= FormatVersion.V3;
-  }
-
-  private void proposeRequest(
-      Request request, int commandType, Encodable body, long requiredMetadataVersion) {
-    TopicLookup.checkVersion(queueTable, requiredMetadataVersion);
-    context.proposer().proposeRequest(request, commandType, body);
   }
 
   /** {@code change} throws if it would exceed a limit on subscriptions, equally on all replicas. */
@@ -513,6 +506,9 @@ public final class SelfAssignmentService {
       return null;
     }
     Subscription subscription = findSubscription(consumerGroup, queueId);
+    if (subscription == null && state.getReconciler().getTable().isEnabled()) {
+      return null;
+    }
     if (subscription == null) {
       subscription = state.addSubscription(new SubscriptionId(consumerGroup, topic.topicId()));
       for (int slot = 0; slot < subscription.getQueues().getSlotCount(); slot++) {

@@ -11,7 +11,7 @@ import io.pomelo.broker.consumer.state.ConsumerGroup;
 import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.Member;
 import io.pomelo.broker.consumer.state.Subscription;
-import io.pomelo.broker.consumer.subscription.SubscriptionSynchronizer;
+import io.pomelo.broker.consumer.subscription.SubscriptionService;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
@@ -43,7 +43,6 @@ import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongHashSet;
 
@@ -64,7 +63,7 @@ public final class GroupCoordinator {
   private final Proposer proposer;
   private final RecordIds recordIds;
   private final GroupState state;
-  private final SubscriptionSynchronizer synchronizer;
+  private final SubscriptionService subscriptions;
   private final LeaseTable leases;
   private final GroupInspector inspector;
   private final SubscriptionEditor editor;
@@ -89,9 +88,9 @@ public final class GroupCoordinator {
   public GroupCoordinator(
       BrokerContext context,
       GroupState state,
-      SubscriptionSynchronizer synchronizer,
+      SubscriptionService subscriptions,
       ExpiredOffsets expiredOffsets) {
-    this.synchronizer = synchronizer;
+    this.subscriptions = subscriptions;
     clock = context.clock();
     this.state = state;
     log = context.log();
@@ -120,7 +119,7 @@ public final class GroupCoordinator {
     dispatcher.registerCommandHandler(CommandType.RESUME_MEMBER, this::applyResumption);
     FailureReports reports = new FailureReports(context.clock());
     inspector = new GroupInspector(dispatcher, state, leases, reports, expiredOffsets);
-    editor = new SubscriptionEditor(proposer, state, reports, changeFence);
+    editor = new SubscriptionEditor(proposer, state, subscriptions, reports, changeFence);
     editor.registerHandlers(dispatcher);
     keyLeases = new KeyLeaseService(context, state);
   }
@@ -216,37 +215,13 @@ public final class GroupCoordinator {
           ErrorCode.OVERLOADED,
           "the group was restored, and waits for the leases of its earlier members to end");
     }
-    // The consumer has already started, so it has lost its subscription or is late in this group.
-    boolean isLate = timedJoin.startAgeMs() > 0 && log.getFormatVersion() >= FormatVersion.V2;
-    if (log.isLeader() && startsAtLatest(join) && timedJoin.startAgeMs() == 0) {
+    if (!proposer.checkLeadership(request)) {
+      return;
+    }
+    if (startsAtLatest(join) && timedJoin.startAgeMs() == 0) {
       state.getMigration().checkLatestStart(join);
     }
-    if (log.isLeader() && startsAtLatest(join) && (isLate || synchronizer.hasOtherGroups())) {
-      OptionalLong startMs =
-          isLate
-              ? OptionalLong.of(synchronizer.getLatestStarts().getStartMs(timedJoin.startAgeMs()))
-              : OptionalLong.empty();
-      // Another broker group may know of an earlier start. If none does, they take this command's
-      // timestamp as the start, and the confirmation refreshes the clocks that it comes from.
-      synchronizer.checkWaitingJoinLimit();
-      synchronizer.runAfterFullRound(
-          epoch -> {
-            if (proposer.checkLeadership(request)) {
-              log.confirmLeadership(
-                  _ -> request.runOrRefuse(() -> startAtLatest(request, join, startMs, epoch)));
-            }
-          });
-    } else {
-      proposeJoin(request, join);
-    }
-  }
-
-  private void startAtLatest(
-      Request request, JoinGroupRequest join, OptionalLong startMs, long epoch) {
-    synchronizer
-        .getLatestStarts()
-        .prepareJoin(
-            join, startMs, epoch, () -> request.runOrRefuse(() -> proposeJoin(request, join)));
+    subscriptions.prepareJoin(request, timedJoin, () -> proposeJoin(request, join));
   }
 
   private boolean startsAtLatest(JoinGroupRequest join) {
@@ -343,11 +318,13 @@ public final class GroupCoordinator {
         state.checkGeneration(join);
       }
       state.checkJoin(join);
+      state.checkSubscribed(join);
     } catch (PomeloException refusal) {
       command.sendError(refusal.getErrorCode(), refusal.getMessage());
       return true;
     }
     Member member = state.joinGroup(join);
+    subscriptions.onMemberJoined(member);
     leases.resumeMember(member);
     if (command.request() != null) {
       renewLease(command.request(), new HeartbeatRequest(member.getMembershipId(), 0));

@@ -85,6 +85,13 @@ public final class ChangeFence {
     return token == null ? () -> {} : () -> checkToken(admission, change);
   }
 
+  /** Throws what {@link #admitChange} would, and records nothing. */
+  void checkChange(@Nullable FencingToken token, SubscriptionId subscription, int... queueIds) {
+    if (token != null) {
+      checkToken(token, new Change(subscription, queueIds));
+    }
+  }
+
   private void checkToken(FencingToken token, Change change) {
     long laterCount = changeCount - token.changeCount();
     if (token.leadershipId() != leadershipId

@@ -22,6 +22,7 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,16 +94,23 @@ public final class ProgressStepService {
       return;
     }
     editor.fenceEarlierRequests(step.change());
-    editor.checkChange(
-        step.change(),
-        visiblePositions -> proposeStep(request, step, Outcome.SUCCESS, visiblePositions),
+    Consumer<PomeloException> refusalHandler =
         refusal -> {
           if (isTransient(refusal)) {
             request.sendError(refusal.getErrorCode(), refusal.getMessage());
           } else {
             proposeStep(request, step, Outcome.fromFailure(refusal), List.of());
           }
-        });
+        };
+    editor.runWhenSubscribed(
+        request,
+        step.change(),
+        () ->
+            editor.checkChange(
+                step.change(),
+                visiblePositions -> proposeStep(request, step, Outcome.SUCCESS, visiblePositions),
+                refusalHandler),
+        refusalHandler);
   }
 
   private void proposeStep(

@@ -9,6 +9,7 @@ import io.pomelo.broker.consumer.state.ProgressChange;
 import io.pomelo.broker.consumer.state.SelfAssignment;
 import io.pomelo.broker.consumer.state.Subscription;
 import io.pomelo.broker.consumer.state.TopicLookup;
+import io.pomelo.broker.consumer.subscription.SubscriptionService;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
@@ -47,16 +48,22 @@ public final class SubscriptionEditor {
 
   private final Proposer proposer;
   private final GroupState state;
+  private final SubscriptionService subscriptions;
   private final GroupDirectory directory;
   private final FailureReports reports;
   private final ChangeFence fence;
 
   public SubscriptionEditor(
-      Proposer proposer, GroupState state, FailureReports reports, ChangeFence fence) {
+      Proposer proposer,
+      GroupState state,
+      SubscriptionService subscriptions,
+      FailureReports reports,
+      ChangeFence fence) {
 
     this.fence = fence;
     this.proposer = proposer;
     this.state = state;
+    this.subscriptions = subscriptions;
     this.reports = reports;
 
     directory = state.getDirectory();
@@ -90,11 +97,45 @@ public final class SubscriptionEditor {
   }
 
   private void handleDeletion(Request request, FencedRequest<SubscriptionId> fenced) {
-    fence.admitChange(fenced.token(), fenced.body(), ChangeFence.ALL_QUEUES);
-    proposer.proposeRequest(request, CommandType.DELETE_SUBSCRIPTION, fenced.body());
+    SubscriptionId id = fenced.body();
+    fence.checkChange(fenced.token(), id, ChangeFence.ALL_QUEUES);
+    subscriptions.prepareDeletion(
+        request,
+        id,
+        () -> {
+          // An attempt that the controller has not answered must not fence its own repetition.
+          fence.admitChange(null, id, ChangeFence.ALL_QUEUES);
+          proposer.proposeRequest(request, CommandType.DELETE_SUBSCRIPTION, id);
+        });
   }
 
   private void handleChange(Request request, FencedRequest<ChangeProgressRequest> fenced) {
+    ChangeProgressRequest change = fenced.body();
+    fence.checkChange(
+        fenced.token(),
+        change.subscription(),
+        change.offsets().stream().mapToInt(QueueOffset::queueId).toArray());
+    runWhenSubscribed(
+        request,
+        change,
+        () -> admitChange(request, fenced),
+        refusal -> request.sendError(refusal.getErrorCode(), refusal.getMessage()));
+  }
+
+  /** Runs {@code continuation} once the subscription exists, if {@code change} is to create it. */
+  void runWhenSubscribed(
+      Request request,
+      ChangeProgressRequest change,
+      Runnable continuation,
+      Consumer<PomeloException> refusalHandler) {
+    if (change.createsSubscription() && directory.findSubscription(change.subscription()) == null) {
+      subscriptions.prepareChange(request, change.subscription(), continuation, refusalHandler);
+    } else {
+      continuation.run();
+    }
+  }
+
+  private void admitChange(Request request, FencedRequest<ChangeProgressRequest> fenced) {
     ChangeProgressRequest change = fenced.body();
     Runnable fenceCheck =
         fence.admitChange(
@@ -425,6 +466,13 @@ public final class SubscriptionEditor {
           ErrorCode.SUBSCRIPTION_CONFLICT,
           "consumer group '%s' still has %d members; stop them first"
               .formatted(id.consumerGroup(), subscription.getMembers().size()));
+      return true;
+    }
+    if (state.getReconciler().findMetadata(id) != null) {
+      command.sendError(
+          ErrorCode.SUBSCRIPTION_CONFLICT,
+          "a consumer of group '%s' has subscribed during the deletion"
+              .formatted(id.consumerGroup()));
       return true;
     }
     state.removeSubscription(id);

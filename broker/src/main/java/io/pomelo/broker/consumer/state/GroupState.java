@@ -60,6 +60,8 @@ public final class GroupState {
   private final QueueAssigner assigner;
   private final KeyLeaseEditor keyLeases;
   private final ShardFreeze freeze;
+  private final PendingStarts starts;
+  private final SubscriptionReconciler reconciler;
   private final List<AssignmentListener> listeners = new ArrayList<>();
   private @Nullable MigrationRules migration;
 
@@ -75,16 +77,19 @@ public final class GroupState {
     directory = GroupCheckpoint.restoreDirectory(checkpoint, queueTable, brokerGroupId);
     joinValidator = new JoinValidator(directory, queueTable, brokerGroupId);
     freeze = context.dispatcher().getFreeze();
+    starts = new PendingStarts(context, checkpoint, this);
     assigner =
         new QueueAssigner(
             subscription ->
                 registry.getProvisionalIds().contains(subscription.getId())
+                    || starts.findStart(subscription.getId()) != null
                     || suspensions.isSuspended(subscription.getId()),
             freeze,
             (subscription, queueId) ->
                 directory.getDrainingQueueIds().contains(queueId)
                     || getMigration().excludesOldMembers(subscription, queueId));
     keyLeases = new KeyLeaseEditor(brokerGroupId, this, directory, assigner);
+    reconciler = new SubscriptionReconciler(context, this);
   }
 
   /** Returns the message that accompanies {@link ErrorCode#UNKNOWN_MEMBER}. */
@@ -109,6 +114,7 @@ public final class GroupState {
     GroupCheckpoint.captureDirectory(directory, builder);
     if (getFormatVersion() >= FormatVersion.V4) {
       GroupCheckpoint.captureKeyLeases(directory, builder);
+      starts.captureCheckpoint(builder);
     }
     if (registry.isEnabled()) {
       registry.captureCheckpoint(builder);
@@ -264,6 +270,8 @@ public final class GroupState {
   public void deleteTopic(int topicId) {
     directory.getVersionsByTopicId().remove(topicId);
     registry.removeTopic(topicId);
+    starts.removeTopic(topicId);
+    reconciler.onTopicDeleted(topicId);
     for (Subscription subscription : directory.removeTopic(topicId)) {
       for (int slot = 0; slot < subscription.getQueues().getSlotCount(); slot++) {
         endAssignment(subscription, slot);
@@ -278,6 +286,7 @@ public final class GroupState {
 
   /** Adds the topic's new queues to its subscriptions, and drops the removed ones. */
   public void changeLayout(TopicMetadata metadata) {
+    reconciler.onLayoutChanged(metadata.topicId());
     TopicQueues topic = directory.findTopic(metadata.topicId());
     if (topic == null) {
       return;
@@ -314,6 +323,7 @@ public final class GroupState {
     if (topic.getSlotCount() == 0) {
       directory.removeTopic(topic.getTopicId());
       registry.removeTopic(topic.getTopicId());
+      starts.removeTopic(topic.getTopicId());
     }
   }
 
@@ -430,6 +440,14 @@ public final class GroupState {
     return registry;
   }
 
+  public SubscriptionReconciler getReconciler() {
+    return reconciler;
+  }
+
+  public PendingStarts getStarts() {
+    return starts;
+  }
+
   public RecentRedeliveries getRedeliveries() {
     return redeliveries;
   }
@@ -451,6 +469,7 @@ public final class GroupState {
 
   /**
    * Creates a subscription at offset 0 without members, or throws as {@link #checkCreation} does.
+   * Once the metadata has the subscriptions, it always throws.
    */
   public Subscription addSubscription(SubscriptionId id, Start start) {
     checkCreation(id);
@@ -460,6 +479,7 @@ public final class GroupState {
           "the topic with id %d has no queue in broker group %d"
               .formatted(id.topicId(), brokerGroupId));
     }
+    checkLocalCreation(id);
     registry.recordCreation(id, start);
     return createSubscription(id, StartPosition.EARLIEST);
   }
@@ -474,6 +494,7 @@ public final class GroupState {
       recordChange(subscription);
       directory.removeSubscription(subscription);
       registry.getProvisionalIds().remove(id);
+      starts.removeSubscription(id);
       directory.incrementSubscriptionVersion(id.topicId());
     }
   }
@@ -523,6 +544,25 @@ public final class GroupState {
   /** Throws a {@link PomeloException} if {@code request} must not be applied. */
   public void checkJoin(JoinGroupRequest request) {
     joinValidator.checkJoin(request);
+  }
+
+  /** Throws METADATA_STALE if {@code request} would create what only the metadata may. */
+  public void checkSubscribed(JoinGroupRequest request) {
+    for (TopicSubscription topic : request.topics()) {
+      SubscriptionId id = new SubscriptionId(request.consumerGroup(), topic.topicId());
+      if (directory.findSubscription(id) == null && !lacksLocalQueues(id.topicId())) {
+        checkLocalCreation(id);
+      }
+    }
+  }
+
+  private void checkLocalCreation(SubscriptionId id) {
+    if (reconciler.getTable().isEnabled()) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "broker group %d has no subscription of consumer group '%s' to the topic with id %d"
+              .formatted(brokerGroupId, id.consumerGroup(), id.topicId()));
+    }
   }
 
   public void checkGeneration(JoinGroupRequest request) {

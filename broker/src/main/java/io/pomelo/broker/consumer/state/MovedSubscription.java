@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of one subscription in the queues of a moving shard.
  *
+ * @param createdVersion that of its metadata, or 0 if it is unregistered
  * @param memberIds the members that obey key leases, and can be assigned queues at once
  */
 record MovedSubscription(
     SubscriptionHistory history,
+    long createdVersion,
     List<String> tags,
     long conditionHash,
     List<Long> memberIds,
@@ -64,6 +66,7 @@ record MovedSubscription(
   static MovedSubscription decode(ByteBuf source) {
     return new MovedSubscription(
         SubscriptionHistory.decode(source),
+        Wire.readVarLong(source),
         Wire.readList(source, Wire::readString),
         source.readLong(),
         Wire.readList(source, ByteBuf::readLong),
@@ -74,6 +77,7 @@ record MovedSubscription(
   @Override
   public void encode(ByteBuf target) {
     history.encode(target);
+    Wire.writeVarLong(target, createdVersion);
     Wire.writeList(target, tags, Wire::writeString);
     Wire.writeList(target.writeLong(conditionHash), memberIds, ByteBuf::writeLong);
     Wire.writeList(target, queues);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.consumer.state.MovedSubscription.MovedQueue;
 import io.pomelo.broker.shard.MovingShard;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.SubscriptionMetadata;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,6 +69,7 @@ public final class SubscriptionExporter {
   /** Writes what {@link SubscriptionImporter} reads. */
   public void writeState(ByteBuf target) {
     target.writeBoolean(hasUnsettledState() || hasOldOwner(/* onlyRevoked= */ false));
+    target.writeLong(state.getStarts().getClockLagMs());
     Wire.writeList(
         target,
         queuesBySubscription.entrySet().stream()
@@ -82,6 +84,9 @@ public final class SubscriptionExporter {
     return state.getRegistry().getProvisionalIds().contains(subscription.getId())
         || state.getSuspensions().stream()
             .anyMatch(suspension -> suspension.subscription().equals(subscription.getId()))
+        || state.getStarts().findStart(subscription.getId()) != null
+        // The topic would count as imported once it has left this group.
+        || state.getReconciler().getTable().importingGroupIds().contains(state.getBrokerGroupId())
         || leases.stream().anyMatch(lease -> !lease.isConfirmed())
         || subscription.getSelfAssignment().getFencesByQueueId().entrySet().stream()
             .filter(
@@ -111,8 +116,10 @@ public final class SubscriptionExporter {
               MovedSubscription.MovedLock.from(
                   assignment.findLock(queueId, directory.getExpiredLockPosition()))));
     }
+    SubscriptionMetadata metadata = state.getReconciler().findMetadata(subscription.getId());
     return new MovedSubscription(
         state.getRegistry().getEntry(subscription.getId()).history(),
+        metadata == null ? 0 : metadata.createdVersion(),
         subscription.getTagFilter().getTags(),
         subscription.getConditionHash(),
         subscription.getMembers().stream()

@@ -11,6 +11,7 @@ import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.memory.MemoryUse;
+import io.pomelo.protocol.metadata.SubscriptionMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import java.util.Objects;
@@ -19,13 +20,11 @@ import java.util.stream.Collectors;
 
 /** Adds the subscriptions of a moving shard, on its target. */
 public final class SubscriptionImporter {
-  /** A consumer waits longer than this for a group before it starts without it. */
-  private static final long MAX_PENDING_START_MS = 1000;
-
   private final GroupState state;
   private final GroupDirectory directory;
   private final MovingShard shard;
   private final boolean isUnsettled;
+  private final long sourceClockLagMs;
   private final List<MovedSubscription> subscriptions;
 
   /** Reads what {@link SubscriptionExporter#writeState} has written. */
@@ -34,6 +33,7 @@ public final class SubscriptionImporter {
     this.shard = shard;
     directory = state.getDirectory();
     isUnsettled = source.readBoolean();
+    sourceClockLagMs = source.readLong();
     subscriptions = Wire.readList(source, MovedSubscription::decode);
   }
 
@@ -42,6 +42,12 @@ public final class SubscriptionImporter {
     if (isUnsettled) {
       throw new PomeloException(
           ErrorCode.SUBSCRIPTION_CONFLICT, "a consumer joined just before the shard froze");
+    }
+    // Otherwise this group could not tell a new subscription from a deleted one.
+    long tableVersion = state.getReconciler().getTable().version();
+    if (subscriptions.stream().anyMatch(moved -> moved.createdVersion() > tableVersion)) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE, "the target has not applied a subscription of the source");
     }
     state
         .getQueueTable()
@@ -59,9 +65,11 @@ public final class SubscriptionImporter {
   }
 
   /** Applies the state in the command at {@code position}, and returns whether it has locks. */
-  public boolean importState(long position, long timestampMs) {
+  public boolean importState(long position) {
+    state.getStarts().raiseClockLag(sourceClockLagMs);
     List<MovedSubscription> present =
         subscriptions.stream()
+            .filter(moved -> !isDeleted(moved))
             .filter(
                 moved ->
                     moved.queues().stream()
@@ -76,7 +84,7 @@ public final class SubscriptionImporter {
         // The new layout has assigned the queue, within this command.
         state.endAssignment(subscription, directory.getSlot(queue.targetQueueId()));
         if (!movedIds.contains(subscription.getId())) {
-          startQueue(subscription, queue.targetQueueId(), timestampMs);
+          startQueue(subscription, queue.targetQueueId());
         }
       }
     }
@@ -93,21 +101,21 @@ public final class SubscriptionImporter {
         .anyMatch(queue -> queue.lock() != null);
   }
 
-  /**
-   * The source did not know of {@code subscription}. If its start at the latest is still waiting
-   * for the source, all messages precede it. Otherwise only offset 0 is certain to skip nothing.
-   */
-  private void startQueue(Subscription subscription, int queueId, long timestampMs) {
-    SubscriptionHistory history = state.getRegistry().getEntry(subscription.getId()).history();
-    if (!history.hasCurrentStart() || timestampMs - history.createdMs() > MAX_PENDING_START_MS) {
-      return;
+  /** The source did not know of {@code subscription}. Without metadata, it starts at offset 0. */
+  private void startQueue(Subscription subscription, int queueId) {
+    SubscriptionMetadata metadata = state.getReconciler().findMetadata(subscription.getId());
+    if (metadata != null) {
+      state.getStarts().startQueue(subscription, queueId, metadata);
     }
-    if (history.start() == SubscriptionHistory.Start.LATEST) {
-      subscription.raiseWatermark(
-          directory.getSlot(queueId), state.getIndexStore().getEndOffset(queueId));
-    } else if (history.start() == SubscriptionHistory.Start.CHOSEN_BY_CLIENT) {
-      subscription.getSelfAssignment().markUnstarted(queueId);
-    }
+  }
+
+  /** A subscription in use survives its deletion, as it would have in the source. */
+  private boolean isDeleted(MovedSubscription moved) {
+    SubscriptionMetadata metadata = state.getReconciler().findMetadata(moved.history().id());
+    return moved.createdVersion() > 0
+        && (metadata == null || metadata.createdVersion() != moved.createdVersion())
+        && moved.memberIds().isEmpty()
+        && moved.leases().isEmpty();
   }
 
   private void importSubscription(MovedSubscription moved, long position) {
@@ -118,6 +126,7 @@ public final class SubscriptionImporter {
       SubscriptionHistory merged =
           state.getRegistry().getEntry(id).history().mergeWith(moved.history());
       state.getRegistry().putHistory(merged.isLive() ? merged : moved.history(), 0);
+      state.getReconciler().findRefusedSubscription(id.topicId());
     }
     // An expiry that was computed without these watermarks must not take effect.
     directory.incrementSubscriptionVersion(id.topicId());
@@ -126,6 +135,7 @@ public final class SubscriptionImporter {
         importQueue(subscription, queue, position);
       }
     }
+    var _ = state.getStarts().removeIfComplete(subscription);
     for (KeyLease lease : moved.leases()) {
       state.getKeyLeases().importLease(subscription, lease, position);
     }
@@ -139,6 +149,7 @@ public final class SubscriptionImporter {
     int queueId = queue.queueId();
     subscription.setProgressWithinLimit(directory.getSlot(queueId), queue.progress());
     SelfAssignment assignment = subscription.getSelfAssignment();
+    assignment.markStarted(queueId);
     if (queue.isUnstarted()) {
       assignment.markUnstarted(queueId);
     }

@@ -25,7 +25,8 @@ import java.util.TreeSet;
 
 /**
  * The history of each subscription, and of recently deleted ones, in the order of their changes.
- * Other broker groups copy it. It is replicated, and empty below format version V2.
+ * Other broker groups copy it until the metadata has the subscriptions. It is replicated, and empty
+ * below format version V2.
  */
 public final class SubscriptionRegistry {
   /**
@@ -84,7 +85,7 @@ public final class SubscriptionRegistry {
 
   private long lastSequence;
 
-  /** The subscriptions that are granted no queue yet; see {@code LatestStarts}. */
+  /** The subscriptions that are granted no queue yet; see {@code LegacyCopier}. */
   private final Set<SubscriptionId> provisionalIds = new LinkedHashSet<>();
 
   SubscriptionRegistry(BrokerContext context, Checkpoint checkpoint) {

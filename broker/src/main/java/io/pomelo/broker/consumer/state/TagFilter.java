@@ -61,7 +61,7 @@ public final class TagFilter {
         || Arrays.binarySearch(sortedHashes, tagHash) >= 0;
   }
 
-  List<String> getTags() {
+  public List<String> getTags() {
     return tags;
   }
 

@@ -1,7 +1,5 @@
 package io.pomelo.broker.consumer.subscription;
 
-import io.pomelo.broker.consumer.subscription.SubscriptionMerger.Effect;
-import io.pomelo.broker.consumer.subscription.SubscriptionMerger.Plan;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.LogTimeSearch;
 import io.pomelo.broker.queue.QueueTable;
@@ -19,8 +17,10 @@ import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the offsets for the creation or the rewind of a subscription, over several polls. */
-public final class StartOffsetSearch {
+/**
+ * Finds the offsets at which a consumer starts in the local queues of a topic, over several polls.
+ */
+final class StartOffsetSearch {
   private static final Logger LOGGER = LoggerFactory.getLogger(StartOffsetSearch.class);
   private static final int QUEUES_PER_POLL = 1024;
   private static final int MAX_ACTIVE_SEARCHES = 8;
@@ -28,10 +28,11 @@ public final class StartOffsetSearch {
 
   private final BrokerContext context;
   private final QueueTable queueTable;
-  private final Plan plan;
-  private final long startMs;
   private final PrimitiveIterator.OfInt queueIds;
   private final List<QueueOffset> offsets = new ArrayList<>();
+
+  private long startMs;
+  private long previousStartPosition;
 
   /** Negative until it is known. */
   private long startPosition = -1;
@@ -42,34 +43,53 @@ public final class StartOffsetSearch {
   private long retryAtMs;
   private int activeSearchCount;
 
-  /** Finds the first messages that became visible since {@code startMs}; 0 selects all. */
-  public StartOffsetSearch(BrokerContext context, QueueTable queueTable, Plan plan, long startMs) {
+  /** The caller begins the search with {@link #searchTime} or {@link #searchPosition}. */
+  StartOffsetSearch(BrokerContext context, QueueTable queueTable, int topicId) {
     this.context = context;
     this.queueTable = queueTable;
-    this.plan = plan;
-    this.startMs = startMs;
     queueIds =
-        Objects.requireNonNull(queueTable.findTopicById(plan.merged().id().topicId()))
+        Objects.requireNonNull(queueTable.findTopicById(topicId))
             .listQueues(context.groupId())
             .stream()
             .mapToInt(QueueMetadata::queueId)
             .iterator();
-    if (startMs == 0) {
+  }
+
+  /** Returns, on the leader, the group's time of {@code ageMs} ago. */
+  static long getTimeMs(BrokerContext context, long ageMs) {
+    long nowMs =
+        Math.max(
+            context.log().getMajorityWallTimeMs(), context.dispatcher().getCommandTimestampMs());
+    return Math.max(0, nowMs - ageMs);
+  }
+
+  /**
+   * Finds the first messages that became visible since {@code timeMs}, or since {@code maxPosition}
+   * if that is earlier. A time of 0 selects all.
+   */
+  void searchTime(long timeMs, long maxPosition) {
+    startMs = timeMs;
+    if (timeMs == 0) {
       startPosition = 0;
     } else {
       new LogTimeSearch(queueTable.getTimeline(), context.recordReader())
-          .findPosition(startMs, position -> startPosition = position);
+          .findPosition(timeMs, position -> startPosition = Math.min(position, maxPosition));
     }
   }
 
-  /** Returns whether any offset has to be searched for {@code plan}. */
-  public static boolean isNeeded(Plan plan) {
-    return plan.effect() == Effect.REWIND
-        || (plan.effect() == Effect.CREATE && plan.getStartMs() > 0);
+  /** Finds the first messages from {@code position}; in a moved queue's prefix, from the time. */
+  void searchPosition(long prefixTimeMs, long position) {
+    startMs = prefixTimeMs;
+    startPosition = position;
+  }
+
+  /** Omits the queues in which a start at {@code position} has skipped none of those messages. */
+  void excludeQueuesStartedAt(long position) {
+    previousStartPosition = position;
   }
 
   /** Does a bounded amount of work, and returns whether the search is complete. */
-  public boolean advanceSearch() {
+  boolean advanceSearch() {
     for (int count = 0;
         startPosition >= 0 && queueIds.hasNext() && activeSearchCount < MAX_ACTIVE_SEARCHES;
         count++) {
@@ -90,15 +110,11 @@ public final class StartOffsetSearch {
         && activeSearchCount == 0;
   }
 
-  public Plan getPlan() {
-    return plan;
-  }
-
-  public long getStartPosition() {
+  long getStartPosition() {
     return startPosition;
   }
 
-  public List<QueueOffset> getOffsets() {
+  List<QueueOffset> getOffsets() {
     return offsets;
   }
 
@@ -110,13 +126,13 @@ public final class StartOffsetSearch {
         offset -> {
           PrefixScale prefix = queueTable.getIndexStore().getLayout(queueId).prefix();
           // This group does not know what the subscription has skipped before a move.
-          if (plan.effect() == Effect.CREATE || (prefix != null && offset < prefix.endOffset())) {
+          if (previousStartPosition == 0 || (prefix != null && offset < prefix.endOffset())) {
             offsets.add(new QueueOffset(queueId, offset));
           } else {
             findOffset(
                 queueId,
                 Long.MAX_VALUE,
-                plan.localStartPosition(),
+                previousStartPosition,
                 localOffset -> {
                   // A queue that has skipped nothing is not replayed.
                   if (offset < localOffset) {
@@ -153,8 +169,7 @@ public final class StartOffsetSearch {
               }
               offsets.add(new QueueOffset(queueId, 0));
               LOGGER.warn(
-                  "Consumer group {} starts at the earliest message of queue {}, whose index is unreadable: {}",
-                  plan.merged().id().consumerGroup(),
+                  "A consumer starts at the earliest message of queue {}, whose index is unreadable: {}",
                   queueId,
                   failure.getMessage());
             });

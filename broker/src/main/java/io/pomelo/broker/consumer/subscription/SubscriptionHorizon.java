@@ -1,151 +1,334 @@
 package io.pomelo.broker.consumer.subscription;
 
+import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.consumer.state.GroupState;
-import io.pomelo.broker.consumer.state.Subscription;
-import io.pomelo.broker.consumer.state.SubscriptionRegistry;
 import io.pomelo.broker.core.BrokerContext;
-import io.pomelo.broker.core.CommandType;
-import io.pomelo.protocol.inspection.SubscriptionChanges.UnconfirmedGroup;
-import io.pomelo.protocol.inspection.SubscriptionHistory;
-import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.ErrorResponse;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.SubscriptionTable;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How completely the leader knows the subscriptions of other broker groups. A subscription that it
- * has not heard of may need every retained message, so none is expired or skipped.
+ * Whether the leader knows every subscription on which a consumer may rely. One that it has not
+ * heard of may need every retained message, so a <em>round</em> precedes each expiry.
+ *
+ * <p>A round asks the controller for the version of the subscription table. If it does not answer,
+ * the round asks the other groups of the local topics for theirs, which suffices because a consumer
+ * starts only in a group that has applied its subscription. A topic is therefore unconfirmed only
+ * while both the controller and one of its groups are unreachable.
  */
 public final class SubscriptionHorizon {
-  private static final long REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long ROUND_INTERVAL_MS = 1000;
+  private static final long LEGACY_ROUND_INTERVAL_MS = 500;
+
+  /** Well below the 3 s after which a consumer starts without a broker group. */
+  private static final long ROUND_TIMEOUT_MS = 1000;
+
+  private static final long FALLBACK_DELAY_MS = 250;
+  private static final long REPORT_DELAY_MS = 30_000;
 
   private final BrokerContext context;
-  private final SubscriptionRegistry registry;
-  private final Supplier<List<SubscriptionSource>> sources;
+  private final GroupState state;
+  private final ControllerClient controller;
+  private final LegacyCopier copier;
+
+  /** The monotonic start of the first of the last rounds that did not confirm each group. */
+  private final Map<Integer, Long> unconfirmedSinceMsByGroupId = new TreeMap<>();
+
+  private List<Consumer<Predicate<TopicMetadata>>> waiters = new ArrayList<>();
+  private @Nullable Round round;
+  private boolean isControllerUnreachable;
   private long leadershipStartMs;
+  private long nextRoundMs;
+  private ClusterMetadata listedMetadata = ClusterMetadata.EMPTY;
+  private Set<Integer> otherGroupIds = Set.of();
 
   SubscriptionHorizon(
-      BrokerContext context, GroupState state, Supplier<List<SubscriptionSource>> sources) {
+      BrokerContext context, GroupState state, ControllerClient controller, LegacyCopier copier) {
     this.context = context;
-    this.sources = sources;
-    registry = state.getRegistry();
-    context.dispatcher().registerCommandHandler(CommandType.CONFIRM_SUBSCRIPTIONS, _ -> true);
+    this.state = state;
+    this.controller = controller;
+    this.copier = copier;
+    context
+        .dispatcher()
+        .registerLeaderHandler(
+            FrameType.GET_SUBSCRIPTION_VERSION, _ -> true, (request, _) -> handleQuery(request));
   }
 
   /**
-   * Returns whether this group has every subscription to {@code topic} that another group had when
-   * the full round {@code epoch} was requested.
+   * On the leader, runs {@code continuation} after a new round or the loss of leadership, possibly
+   * before this returns. Its argument tests whether the group has every subscription to a topic on
+   * which a consumer relied at this call.
    */
-  public boolean isConfirmed(TopicMetadata topic, long epoch) {
-    Set<Integer> groupIds = new HashSet<>(topic.listGroupIds());
-    groupIds.remove(context.groupId());
-    for (SubscriptionSource source : sources.get()) {
-      if (source.getCoverage().coversTopic(topic.topicId(), epoch)) {
-        groupIds.remove(source.getGroupId());
-      }
+  public void runAfterRound(Consumer<Predicate<TopicMetadata>> continuation) {
+    if (hasOtherGroups()) {
+      waiters.add(continuation);
+      context.requestPoll();
+    } else {
+      continuation.accept(this::isComplete);
     }
-    return groupIds.isEmpty();
   }
 
-  /**
-   * Returns whether a RocketMQ client that chooses its start now could skip what an earlier start
-   * in another group needs. An election here may have kept it from choosing at that start.
-   */
-  public boolean mayHaveStarted(TopicMetadata topic, @Nullable Subscription subscription) {
-    if (subscription != null && topic.listGroupIds().size() > 1) {
-      long createdMs = getCreationTimeMs(topic, subscription);
-      if (createdMs > 0 && createdMs < leadershipStartMs) {
-        return true;
-      }
-    }
-    return sources.get().stream()
-        .anyMatch(
-            source ->
-                mayHideStart(source.getCoverage())
-                    && topic.listGroupIds().contains(source.getGroupId()));
-  }
-
-  /** Returns 0 if the subscription's start is unknown. */
-  public long getCreationTimeMs(TopicMetadata topic, Subscription subscription) {
-    SubscriptionHistory history =
-        registry
-            .getEntry(new SubscriptionId(subscription.getGroup().getName(), topic.topicId()))
-            .history();
-    return history.hasCurrentStart() ? history.createdMs() : 0;
-  }
-
-  /** Returns for how long another group has kept {@code topic} from expiring under this leader. */
+  /** Returns for how long {@code topic} has been kept from expiring under this leader, or 0. */
   public long getUnconfirmedMs(TopicMetadata topic) {
-    long nowNanos = context.clock().getMonotonicNanos();
+    long nowMs = context.clock().getMonotonicMs();
+    if (!isComplete(topic)) {
+      return Math.max(1, nowMs - leadershipStartMs);
+    }
     long maxMs = 0;
-    for (SubscriptionSource source : sources.get()) {
-      SourceCoverage coverage = source.getCoverage();
-      if (!coverage.coversTopic(topic.topicId(), Long.MIN_VALUE)) {
-        return context.clock().getWallTimeMs() - leadershipStartMs;
-      }
-      if (!coverage.isConfirmed() && topic.listGroupIds().contains(source.getGroupId())) {
-        maxMs = Math.max(maxMs, TimeUnit.NANOSECONDS.toMillis(coverage.getWaitNanos(nowNanos)));
+    for (var entry : unconfirmedSinceMsByGroupId.entrySet()) {
+      if (topic.listGroupIds().contains(entry.getKey())) {
+        maxMs = Math.max(maxMs, Math.max(1, nowMs - entry.getValue()));
       }
     }
     return maxMs;
   }
 
   public boolean areAllGroupsConfirmed() {
-    for (SubscriptionSource source : sources.get()) {
-      if (!source.getCoverage().isComplete()) {
-        return false;
-      }
-    }
-    return true;
+    return unconfirmedSinceMsByGroupId.isEmpty()
+        && state.getReconciler().getRefusedIds().isEmpty()
+        && !copier.hasRefusals()
+        && getTable().importingGroupIds().stream().noneMatch(listOtherGroupIds()::contains);
   }
 
-  /** Lists the groups that those who copy from this one must ask themselves. */
-  List<UnconfirmedGroup> listUnconfirmedGroups() {
-    return sources.get().stream()
-        .filter(source -> !source.getCoverage().isComplete())
-        .map(
-            source ->
-                new UnconfirmedGroup(source.getGroupId(), source.getCoverage().getConfirmedMs()))
-        .toList();
+  /** Returns whether a local topic has queues in another group. */
+  boolean hasOtherGroups() {
+    return !listOtherGroupIds().isEmpty();
+  }
+
+  Set<Integer> getUnconfirmedGroupIds() {
+    return unconfirmedSinceMsByGroupId.keySet();
   }
 
   void onLeadershipGained() {
-    leadershipStartMs = context.clock().getWallTimeMs();
+    leadershipStartMs = context.clock().getMonotonicMs();
+    nextRoundMs = leadershipStartMs;
   }
 
-  /** Adds nothing unless this replica leads. */
-  public void collectHealthIssues(List<HealthIssue> issues) {
-    for (SubscriptionSource source : sources.get()) {
-      SourceCoverage coverage = source.getCoverage();
-      long ageNanos = coverage.getWaitNanos(context.clock().getMonotonicNanos());
-      if (ageNanos >= REPORT_DELAY_NANOS) {
-        issues.add(
-            new HealthIssue(
-                HealthCause.SUBSCRIPTIONS_NOT_COPIED,
-                "The leader of broker group %d has not answered for %d s, so the later messages of the topics shared with it do not expire"
-                    .formatted(source.getGroupId(), TimeUnit.NANOSECONDS.toSeconds(ageNanos))));
-      }
-      coverage.getRefusals().stream()
-          .limit(1)
-          .forEach(
-              refusal ->
-                  issues.add(
-                      new HealthIssue(HealthCause.SUBSCRIPTIONS_NOT_COPIED, refusal.message())));
+  void onLeadershipLost() {
+    List<Consumer<Predicate<TopicMetadata>>> abandoned = new ArrayList<>();
+    if (round != null) {
+      abandoned.addAll(round.continuations);
+    }
+    abandoned.addAll(waiters);
+    round = null;
+    waiters = new ArrayList<>();
+    unconfirmedSinceMsByGroupId.clear();
+    abandoned.forEach(continuation -> continuation.accept(_ -> false));
+  }
+
+  /** Call this only on the leader. */
+  void poll() {
+    long nowMs = context.clock().getMonotonicMs();
+    Round current = round;
+    if (current != null && current.advanceRound(nowMs)) {
+      round = null;
+      current.finishRound();
+    }
+    // The periodic rounds measure the clocks, and detect an outage before the disk fills.
+    if (round == null && (!waiters.isEmpty() || nowMs >= nextRoundMs)) {
+      nextRoundMs = nowMs + (getTable().isEnabled() ? ROUND_INTERVAL_MS : LEGACY_ROUND_INTERVAL_MS);
+      round = new Round(nowMs, waiters);
+      waiters = new ArrayList<>();
+      round.startRound();
     }
   }
 
-  /**
-   * A consumer starts without this group only if it cannot reach a leader here. That is not assumed
-   * of a group that has lost only its leader, while this one has kept its own.
-   */
-  private boolean mayHideStart(SourceCoverage coverage) {
-    return !coverage.isConfirmed()
-        && (coverage.isSilent() || coverage.getConfirmedMs() < leadershipStartMs);
+  void collectHealthIssues(List<HealthIssue> issues) {
+    unconfirmedSinceMsByGroupId.forEach(
+        (groupId, sinceMs) -> {
+          long ageMs = context.clock().getMonotonicMs() - sinceMs;
+          if (ageMs >= REPORT_DELAY_MS) {
+            issues.add(
+                new HealthIssue(
+                    HealthCause.SUBSCRIPTIONS_NOT_COPIED,
+                    "The leader of broker group %d%s has not answered for %d s, so the topics shared with it do not expire"
+                        .formatted(
+                            groupId,
+                            getTable().isEnabled() ? ", and that of the controller," : "",
+                            ageMs / 1000)));
+          }
+        });
+  }
+
+  private void handleQuery(Request request) {
+    context
+        .log()
+        .confirmLeadership(
+            isConfirmed -> {
+              if (isConfirmed) {
+                request.sendResponse(body -> body.writeLong(getTable().version()));
+              } else {
+                request.sendError(ErrorCode.NOT_LEADER, "the node no longer leads its group");
+              }
+            });
+  }
+
+  /** Returns whether the group has created all subscriptions that it knows the topic to have. */
+  private boolean isComplete(TopicMetadata topic) {
+    if (!getTable().isEnabled()) {
+      return !copier.hasRefusal(topic.topicId());
+    }
+    return !state.getReconciler().getRefusedIds().containsKey(topic.topicId())
+        && (getTable().isImported(topic) || topic.listGroupIds().size() == 1);
+  }
+
+  private SubscriptionTable getTable() {
+    return state.getReconciler().getTable();
+  }
+
+  private Set<Integer> listOtherGroupIds() {
+    ClusterMetadata metadata = state.getQueueTable().getMetadata();
+    if (!state.getRegistry().isEnabled()) {
+      return Set.of();
+    }
+    if (!metadata.equals(listedMetadata)) {
+      listedMetadata = metadata;
+      otherGroupIds = new TreeSet<>();
+      metadata
+          .streamTopics()
+          .map(TopicMetadata::listGroupIds)
+          .filter(groupIds -> groupIds.contains(context.groupId()))
+          .forEach(otherGroupIds::addAll);
+      otherGroupIds.remove(context.groupId());
+    }
+    return otherGroupIds;
+  }
+
+  private final class Round {
+    private final long startMs;
+    private final List<Consumer<Predicate<TopicMetadata>>> continuations;
+    private final boolean isLegacy = !getTable().isEnabled();
+    private final Map<Integer, Long> versionsByGroupId = new HashMap<>();
+    private OptionalLong controllerVersion = OptionalLong.empty();
+    private boolean isAwaitingController;
+    private boolean hasAskedGroups;
+    private int awaitedGroupCount;
+
+    Round(long startMs, List<Consumer<Predicate<TopicMetadata>>> continuations) {
+      this.startMs = startMs;
+      this.continuations = continuations;
+    }
+
+    void startRound() {
+      if (isLegacy || isControllerUnreachable) {
+        askGroups();
+      }
+      if (!isLegacy) {
+        isAwaitingController = true;
+        controller.queryVersion(
+            version -> {
+              isAwaitingController = false;
+              isControllerUnreachable = version.isEmpty();
+              controllerVersion = version;
+            });
+      }
+    }
+
+    /** Returns whether the round has ended. */
+    boolean advanceRound(long nowMs) {
+      if (isApplied(controllerVersion) || nowMs - startMs >= ROUND_TIMEOUT_MS) {
+        return true;
+      }
+      if (controllerVersion.isPresent()) {
+        return false;
+      }
+      if (!hasAskedGroups && (!isAwaitingController || nowMs - startMs >= FALLBACK_DELAY_MS)) {
+        askGroups();
+      }
+      return hasAskedGroups
+          && awaitedGroupCount == 0
+          && versionsByGroupId.keySet().stream().allMatch(this::isConfirmed)
+          && (!isAwaitingController || versionsByGroupId.keySet().containsAll(listOtherGroupIds()));
+    }
+
+    void finishRound() {
+      unconfirmedSinceMsByGroupId
+          .keySet()
+          .removeIf(groupId -> isConfirmed(groupId) || !listOtherGroupIds().contains(groupId));
+      if (!isApplied(controllerVersion)) {
+        listOtherGroupIds().stream()
+            .filter(groupId -> !isConfirmed(groupId))
+            .forEach(groupId -> unconfirmedSinceMsByGroupId.putIfAbsent(groupId, startMs));
+      }
+      continuations.forEach(continuation -> continuation.accept(this::isTopicConfirmed));
+    }
+
+    private boolean isTopicConfirmed(TopicMetadata topic) {
+      return isComplete(topic)
+          && topic.listGroupIds().stream()
+              .allMatch(groupId -> groupId == context.groupId() || isConfirmed(groupId));
+    }
+
+    private boolean isConfirmed(int groupId) {
+      Long version = versionsByGroupId.get(groupId);
+      // From the version that enables the table, apply ignores what a legacy round has copied.
+      return isLegacy
+          ? version != null && !getTable().isEnabled()
+          : isApplied(controllerVersion) || (version != null && version <= getTable().version());
+    }
+
+    private boolean isApplied(OptionalLong version) {
+      return version.isPresent() && version.getAsLong() <= getTable().version();
+    }
+
+    private void askGroups() {
+      hasAskedGroups = true;
+      for (int groupId : listOtherGroupIds()) {
+        awaitedGroupCount++;
+        if (isLegacy) {
+          copier.copyChanges(groupId, isCopied -> recordVersion(groupId, isCopied ? 0L : null));
+        } else {
+          queryGroup(groupId);
+        }
+      }
+    }
+
+    private void queryGroup(int groupId) {
+      context
+          .peers()
+          .sendToLeader(
+              groupId,
+              FrameType.GET_SUBSCRIPTION_VERSION,
+              Encodable.EMPTY,
+              ControllerClient.QUERY_TIMEOUT_MS,
+              new NodeRequestSender.Callback() {
+                @Override
+                public void onResponse(ByteBuf body) {
+                  recordVersion(groupId, body.readLong());
+                }
+
+                @Override
+                public void onFailure(ErrorCode errorCode, ErrorResponse error) {
+                  recordVersion(groupId, null);
+                }
+              });
+    }
+
+    private void recordVersion(int groupId, @Nullable Long version) {
+      awaitedGroupCount--;
+      if (version != null) {
+        versionsByGroupId.put(groupId, version);
+      }
+      context.requestPoll();
+    }
   }
 }

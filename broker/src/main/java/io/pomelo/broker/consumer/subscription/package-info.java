@@ -1,4 +1,9 @@
-/** Makes a subscription, and its start, the same in all broker groups of its topic. */
+/**
+ * What a leader does for the subscriptions in the metadata: it has the controller change them,
+ * finds their start offsets, and confirms that it knows all before it expires a message. The
+ * classes named {@code Legacy} serve a cluster that has not finished its upgrade from release
+ * 0.3.0.
+ */
 @NullMarked
 package io.pomelo.broker.consumer.subscription;
 

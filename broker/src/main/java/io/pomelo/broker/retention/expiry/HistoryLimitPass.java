@@ -55,8 +55,7 @@ final class HistoryLimitPass {
     for (TopicMetadata topic : queues.getMetadata().listTopics()) {
       boolean isExpiryStopped =
           queues.isExpiryPaused(topic.topicId())
-              || consumers.getSynchronizer().getHorizon().getUnconfirmedMs(topic)
-                  > TopicSizeScan.YOUNG_BACKLOG_MS;
+              || consumers.getHorizon().getUnconfirmedMs(topic) > TopicSizeScan.YOUNG_BACKLOG_MS;
       long maxPosition = isExpiryStopped ? 0 : ages.getMinRetentionPosition(topic.config());
       topics.add(
           new TopicHistory(

@@ -149,7 +149,7 @@ final class ReclaimSearch implements IndexWalk {
 
   private boolean isExpiryStopped(TopicMetadata topic) {
     return queues.isExpiryPaused(topic.topicId())
-        || consumers.getSynchronizer().getHorizon().getUnconfirmedMs(topic) > 0;
+        || consumers.getHorizon().getUnconfirmedMs(topic) > 0;
   }
 
   /** Returns whether the queue's next entry matters. */

@@ -1,7 +1,6 @@
 package io.pomelo.broker.retention.expiry;
 
 import io.pomelo.broker.consumer.ConsumerService;
-import io.pomelo.broker.consumer.subscription.SubscriptionSynchronizer;
 import io.pomelo.broker.core.AgeCorrection;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
@@ -67,7 +66,7 @@ final class RetentionProposer {
   private @Nullable SizeLimitPass sizeScan;
   private @Nullable ExpiryScan expiryScan;
 
-  /** Whether the result of an expiry scan waits for the subscriptions of other broker groups. */
+  /** Whether the result of an expiry scan waits for the confirmation of the subscriptions. */
   private boolean isAwaitingRound;
 
   /** The {@link RetentionService#computePolicyVersion} at the start of the running scan. */
@@ -162,27 +161,24 @@ final class RetentionProposer {
   }
 
   /**
-   * A subscription that another group has created by now is copied before the proposal, and apply
-   * then skips its topic. A later subscription begins after these messages were due for expiry.
+   * A subscription on which a consumer relies by now is applied before the proposal, and apply then
+   * skips its topic. A later subscription begins after these messages were due for expiry.
    */
   private void finishExpiryScan(ExpiryScan scan) {
-    SubscriptionSynchronizer synchronizer = consumers.getSynchronizer();
     if (!scan.hasResult()) {
       return;
     }
-    if (!synchronizer.hasOtherGroups()) {
-      proposeExpiry(scan);
-      return;
-    }
     isAwaitingRound = true;
-    synchronizer.runAfterFullRound(
-        epoch -> {
-          isAwaitingRound = false;
-          scan.excludeTopics(topic -> !synchronizer.getHorizon().isConfirmed(topic, epoch));
-          if (scan.hasResult() && context.log().isLeader()) {
-            proposeExpiry(scan);
-          }
-        });
+    consumers
+        .getHorizon()
+        .runAfterRound(
+            isConfirmed -> {
+              isAwaitingRound = false;
+              scan.excludeTopics(isConfirmed.negate());
+              if (scan.hasResult() && context.log().isLeader()) {
+                proposeExpiry(scan);
+              }
+            });
   }
 
   private void proposeExpiry(ExpiryScan scan) {
@@ -271,7 +267,7 @@ final class RetentionProposer {
     return policyVersion == sizeScanPolicyVersion
         && queues.getTotalPublishedBytes() - sizeScanPublishedBytes < headroomBytes / 2
         && nowNanos - sizeScanEndNanos < MAX_SIZE_SCAN_INTERVAL_NANOS
-        && consumers.getSynchronizer().getHorizon().areAllGroupsConfirmed();
+        && consumers.getHorizon().areAllGroupsConfirmed();
   }
 
   private boolean isExpiryScanDue(long nowNanos) {

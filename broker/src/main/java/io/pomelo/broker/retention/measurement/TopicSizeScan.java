@@ -66,7 +66,7 @@ public final class TopicSizeScan {
     meters.reserved().removeDeletedQueues();
     meters.guaranteed().removeDeletedQueues();
     for (TopicMetadata topic : queues.getMetadata().listTopics()) {
-      long unconfirmedMs = consumers.getSynchronizer().getHorizon().getUnconfirmedMs(topic);
+      long unconfirmedMs = consumers.getHorizon().getUnconfirmedMs(topic);
       topics.add(
           new MeasuredTopic(
               topic,

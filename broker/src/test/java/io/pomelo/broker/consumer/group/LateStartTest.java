@@ -71,7 +71,6 @@ class LateStartTest {
     RecordingConnection connection = new RecordingConnection();
     Request request = fixture.sendRequest(connection, type, body);
     for (int poll = 0; poll < 10; poll++) {
-      fixture.getBroker().getConsumers().getSynchronizer().poll((_, _, _, _) -> {});
       fixture.advanceMs(10);
     }
     return connection.takeResponse(request).orElseThrow();

@@ -15,6 +15,7 @@ import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.inspection.SubscriptionHistory.Start;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
@@ -22,15 +23,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** Merges another broker group's history of a subscription into this group's state. */
-public final class SubscriptionMerger {
+/** Applies the commands of {@link LegacyCopier}, which the logs of earlier releases also have. */
+final class LegacyMerger {
   /** The joins of one consumer reach its broker groups within this time, and are one start. */
   private static final long MAX_START_SPREAD_MS = 1000;
 
   /** A RocketMQ client that has not chosen its offsets after this long may never do so. */
   private static final long MAX_CHOICE_DELAY_MS = 2000;
 
-  public enum Effect {
+  enum Effect {
     NONE,
     /** Only the history changes. */
     UPDATE,
@@ -48,14 +49,14 @@ public final class SubscriptionMerger {
    * {@code merged} is the history after {@code effect}, which was computed for the entry with
    * {@code localSequence}, while the topic had {@code queueCount} queues here.
    */
-  public record Plan(
+  record Plan(
       Effect effect,
       SubscriptionHistory merged,
       long localSequence,
       long localStartPosition,
       int queueCount) {
     /** Returns the time from which the subscription must receive messages, or 0 for all. */
-    public long getStartMs() {
+    long getStartMs() {
       return merged.hasCurrentStart() && merged.start() == Start.LATEST ? merged.createdMs() : 0;
     }
   }
@@ -65,12 +66,14 @@ public final class SubscriptionMerger {
   private final GroupDirectory directory;
   private final SubscriptionRegistry registry;
 
-  SubscriptionMerger(BrokerContext context, GroupState state) {
+  LegacyMerger(BrokerContext context, GroupState state) {
     this.context = context;
     this.state = state;
     directory = state.getDirectory();
     registry = state.getRegistry();
     context.dispatcher().registerCommandHandler(CommandType.MERGE_SUBSCRIPTION, this::applyMerge);
+    context.dispatcher().registerCommandHandler(CommandType.CONFIRM_START, this::applyConfirmation);
+    context.dispatcher().registerCommandHandler(CommandType.CONFIRM_SUBSCRIPTIONS, _ -> true);
   }
 
   /**
@@ -160,7 +163,21 @@ public final class SubscriptionMerger {
         || subscription.getSelfAssignment().hasLocks(directory.getExpiredLockPosition());
   }
 
+  private boolean applyConfirmation(Command command) {
+    SubscriptionId id = SubscriptionId.decode(command.body());
+    long maxCreatedMs = command.body().readLong();
+    // A subscription that was deleted and created again needs a round of its own.
+    if (directory.findSubscription(id) != null
+        && registry.getEntry(id).history().createdMs() <= maxCreatedMs) {
+      state.confirmStart(id);
+    }
+    return true;
+  }
+
   private boolean applyMerge(Command command) {
+    if (state.getReconciler().getTable().isEnabled()) {
+      return true;
+    }
     SubscriptionHistory remote = SubscriptionHistory.decode(command.body());
     long localSequence = command.body().readLong();
     long startPosition = command.body().readLong();
