@@ -1,15 +1,20 @@
 package io.pomelo.cli.cluster;
 
+import io.pomelo.cli.common.CommandFailedException;
 import io.pomelo.cli.common.ForceOption;
 import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.server.admin.GroupAdoption;
+import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.support.ConcurrentTasks;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +33,8 @@ import picocli.CommandLine.Parameters;
       "Its backlog and timers are sent to the cluster with new ids, after the messages that their keys have there."
     })
 final class ClusterAdoptGroupCommand implements Callable<Integer> {
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
+
   @Parameters(paramLabel = "GROUP_ID")
   private int groupId;
 
@@ -35,8 +42,8 @@ final class ClusterAdoptGroupCommand implements Callable<Integer> {
       names = "--nodes",
       paramLabel = "HOST:PORT",
       split = ",",
-      required = true,
-      description = "The client addresses of the group's nodes.")
+      description =
+          "The client addresses of the group's nodes. Default: those in --directory, which are started if they are local.")
   private List<String> nodes = new ArrayList<>();
 
   @Option(
@@ -69,12 +76,42 @@ final class ClusterAdoptGroupCommand implements Callable<Integer> {
   @Mixin private final ForceOption force = new ForceOption();
 
   @Override
-  public Integer call() throws IOException {
-    List<HostPort> addresses =
-        nodes.stream().map(text -> cluster.parseAddress("--nodes", text)).toList();
+  public Integer call() throws IOException, InterruptedException {
+    if (!nodes.isEmpty()) {
+      return runAdoption(
+          nodes.stream().map(text -> cluster.parseAddress("--nodes", text)).toList());
+    }
+    Path directory =
+        cluster
+            .findDirectory()
+            .orElseThrow(() -> cluster.newUsageError("--nodes is required without --directory"));
+    LocalCluster local = LocalCluster.open(directory);
+    List<NodeConfig> members =
+        local.getConfigs().stream().filter(config -> config.groupId() == groupId).toList();
+    if (members.isEmpty()) {
+      throw new CommandFailedException(directory + " has no group " + groupId);
+    }
+    // 'cluster start' omits the nodes of a group that has left.
+    List<Integer> stoppedIds =
+        members.stream()
+            .map(NodeConfig::nodeId)
+            .filter(id -> !local.listNodeIds().contains(id) && local.findPid(id).isEmpty())
+            .filter(id -> Files.exists(local.getDataDirectory(id)))
+            .toList();
+    try {
+      local.checkNodesAreManaged(stoppedIds);
+      local.restartNodes(stoppedIds);
+      return runAdoption(members.stream().map(NodeConfig::clientAddress).toList());
+    } finally {
+      ConcurrentTasks.tryForEach(stoppedIds, local::stopNode);
+    }
+  }
+
+  private int runAdoption(List<HostPort> addresses) throws IOException {
     try (PomeloClient client = cluster.openClient();
         GroupAdoption adoption =
-            GroupAdoption.prepareAdoption(cluster.createConnector(), addresses, groupId, client)) {
+            GroupAdoption.prepareAdoption(
+                cluster.createConnector(), addresses, groupId, client, LEADER_TIMEOUT)) {
       if (isDryRun) {
         output.printRows("transactions", adoption.listTransactions());
         return ExitCode.OK;

@@ -14,6 +14,7 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.server.admin.ExcludedGroup.StoredRecord;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.support.Retries;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -87,9 +88,17 @@ public final class GroupAdoption implements Closeable {
 
   /** Connects to group {@code groupId} at {@code addresses}, and changes nothing. */
   public static GroupAdoption prepareAdoption(
-      NodeConnector connector, List<HostPort> addresses, int groupId, PomeloClient client)
+      NodeConnector connector,
+      List<HostPort> addresses,
+      int groupId,
+      PomeloClient client,
+      Duration leaderTimeout)
       throws IOException {
-    ExcludedGroup group = ExcludedGroup.connectToLeader(connector, addresses, groupId);
+    List<ExcludedGroup> connected = new ArrayList<>();
+    Retries.runWithRetries(
+        leaderTimeout,
+        () -> connected.add(ExcludedGroup.connectToLeader(connector, addresses, groupId)));
+    ExcludedGroup group = connected.getFirst();
     try {
       return new GroupAdoption(group, client);
     } catch (IOException | RuntimeException e) {

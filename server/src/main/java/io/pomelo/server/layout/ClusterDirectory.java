@@ -60,7 +60,8 @@ public record ClusterDirectory(Path path) {
   public void markRemoved(int nodeId) throws IOException {
     Files.writeString(
         getRemovalMarker(nodeId),
-        "This node's group was removed. Its data directory can be deleted.\n");
+        "This node's group has left the cluster. After 'cluster remove-group', its data directory can be deleted.\n"
+            + "After a restore or a promotion, first deliver its messages with 'cluster adopt-group'.\n");
   }
 
   /** A restore can return a group that was removed after the backup. */

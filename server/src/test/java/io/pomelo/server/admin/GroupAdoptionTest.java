@@ -150,7 +150,8 @@ class GroupAdoptionTest {
 
   private GroupAdoption prepareAdoption(PomeloClient client, int groupId) throws IOException {
     List<HostPort> addresses = ADDED_NODE_IDS.stream().map(cluster.listAddresses()::get).toList();
-    return GroupAdoption.prepareAdoption(NodeConnector.UNSECURED, addresses, groupId, client);
+    return GroupAdoption.prepareAdoption(
+        NodeConnector.UNSECURED, addresses, groupId, client, Duration.ZERO);
   }
 
   private static List<String> awaitKeysOfAddedGroup(PomeloClient client, String topicName) {
