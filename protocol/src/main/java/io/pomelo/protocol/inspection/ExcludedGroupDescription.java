@@ -17,16 +17,22 @@ public record ExcludedGroupDescription(UUID clusterId, int groupId, List<TopicMe
     implements Encodable {
   public static ExcludedGroupDescription decode(ByteBuf source) {
     return new ExcludedGroupDescription(
-        new UUID(source.readLong(), source.readLong()),
+        Wire.readUuid(source),
         Wire.readVarInt(source),
-        Wire.readList(source, TopicMetadata::decode));
+        Wire.readList(
+            source, item -> TopicMetadata.decode(item).withMinRetentionMs(Wire.readVarLong(item))));
   }
 
   @Override
   public void encode(ByteBuf target) {
-    target.writeLong(clusterId.getMostSignificantBits());
-    target.writeLong(clusterId.getLeastSignificantBits());
+    Wire.writeUuid(target, clusterId);
     Wire.writeVarInt(target, groupId);
-    Wire.writeList(target, topics);
+    Wire.writeList(
+        target,
+        topics,
+        (item, topic) -> {
+          topic.encode(item);
+          Wire.writeVarLong(item, topic.config().minRetentionMs());
+        });
   }
 }

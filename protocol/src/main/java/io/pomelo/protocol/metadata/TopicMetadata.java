@@ -85,7 +85,7 @@ public record TopicMetadata(
   }
 
   /** Restores the setting that {@link #encode} omits. */
-  TopicMetadata withMinRetentionMs(long ageMs) {
+  public TopicMetadata withMinRetentionMs(long ageMs) {
     return ageMs == config.minRetentionMs()
         ? this
         : new TopicMetadata(

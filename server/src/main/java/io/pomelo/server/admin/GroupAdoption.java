@@ -228,6 +228,7 @@ public final class GroupAdoption implements Closeable {
           topic.getQueueCount(),
           TopicSettings.NONE
               .withRetention(Duration.ofMillis(topic.config().retentionMs()))
+              .withMinRetention(Duration.ofMillis(topic.config().minRetentionMs()))
               .withTransactionOrder(topic.config().transactionOrder()));
       createdTopics.add(topic.name());
     }
