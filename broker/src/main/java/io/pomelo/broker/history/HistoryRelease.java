@@ -179,7 +179,10 @@ final class HistoryRelease implements BrokerComponent {
           neededHistories.stream()
               .collect(Collectors.toMap(NeededHistory::id, NeededHistory::startOffset));
       for (GivenUpQueue queue : givenUpQueues) {
-        long offset = startOffsetsById.getOrDefault(queue.id(), Long.MAX_VALUE);
+        long offset =
+            queue.isAncestor()
+                ? findLowestUnknownOffset(neededHistories, queue.id().topicId())
+                : startOffsetsById.getOrDefault(queue.id(), Long.MAX_VALUE);
         PrefixScale prefix = indexStore.getLayout(queue.layoutId()).prefix();
         if (offset >= indexStore.getEndOffset(queue.layoutId())) {
           releases.add(new Release(queue.id(), Long.MAX_VALUE, 0));
@@ -193,6 +196,18 @@ final class HistoryRelease implements BrokerComponent {
         }
       }
       findNextPosition();
+    }
+
+    /** Returns the first offset that the owner needs of a queue that only an ancestor can serve. */
+    private long findLowestUnknownOffset(List<NeededHistory> neededHistories, int topicId) {
+      return neededHistories.stream()
+          .filter(
+              needed ->
+                  needed.id().topicId() == topicId
+                      && queues.getMoves().getGivenUpQueues().findQueue(needed.id()) == null)
+          .mapToLong(NeededHistory::startOffset)
+          .min()
+          .orElse(Long.MAX_VALUE);
     }
 
     private void findNextPosition() {

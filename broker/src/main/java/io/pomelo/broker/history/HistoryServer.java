@@ -14,6 +14,7 @@ import io.pomelo.protocol.history.HistorySource;
 import io.pomelo.protocol.history.MessagePage;
 import io.pomelo.protocol.history.ReadHistoryIndexRequest;
 import io.pomelo.protocol.history.ReadHistoryMessagesRequest;
+import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.IndexPart;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the history of the given-up queues to their owners, on the leader. */
@@ -63,7 +65,7 @@ final class HistoryServer {
           ErrorCode.METADATA_STALE,
           "the group has not handed over queue id " + source.id().queueId());
     }
-    return queue;
+    return queues.getMoves().getGivenUpQueues().findHistory(source);
   }
 
   private GivenUpQueue getQueue(HistorySource source) {
@@ -84,18 +86,26 @@ final class HistoryServer {
     }
     IndexEntries entries =
         new IndexEntries(Math.clamp(read.maxCount(), 1, MessagePage.MAX_OFFSET_COUNT));
+    GivenUpQueue queue = getQueue(read.source());
+    HashRange range = read.source().hashRange();
+    // A restored group may not know that the queue was split before it moved.
+    boolean isWider = !queue.hashRange().equals(range);
     indexStore.readEntries(
-        getQueue(read.source()).layoutId(),
+        queue.layoutId(),
         read.offset(),
         entries.getCapacity(),
-        read.needsRoutingHashes() ? ReadMode.ROUTED : ReadMode.EXACT,
+        read.needsRoutingHashes() || isWider ? ReadMode.ROUTED : ReadMode.EXACT,
         entries,
         // A release during the read must not pass for an expiry.
         () ->
             request.runOrRefuse(
                 () -> {
                   HistoryIndex lateLoss = findLoss(read);
-                  request.sendResponse(lateLoss == null ? describeEntries(entries) : lateLoss);
+                  request.sendResponse(
+                      lateLoss == null
+                          ? describeEntries(
+                              entries, keyHash -> !isWider || queue.belongsTo(range, keyHash))
+                          : lateLoss);
                 }),
         failure -> {
           if (failure instanceof HistoryLostException lost) {
@@ -118,18 +128,18 @@ final class HistoryServer {
 
   /** This group's own source has lost the offsets, which does not affect those stored here. */
   private HistoryIndex describeLoss(ReadHistoryIndexRequest read, HistoryLostException lost) {
-    GivenUpQueue queue = queues.getMoves().getGivenUpQueues().findQueue(read.source().id());
+    GivenUpQueue queue = queues.getMoves().getGivenUpQueues().findHistory(read.source());
     IndexPart.Remote remote =
         queue == null ? null : indexStore.getLayout(queue.layoutId()).findRemotePart();
     return HistoryIndex.ofLostRange(
         Math.min(lost.getEndOffset(), remote == null ? read.offset() : remote.endOffset()));
   }
 
-  private static HistoryIndex describeEntries(IndexEntries entries) {
+  private static HistoryIndex describeEntries(IndexEntries entries, LongPredicate isSelected) {
     List<HistoryIndex.Entry> described = new ArrayList<>(entries.getCount());
     for (int index = 0; index < entries.getCount(); index++) {
       described.add(
-          entries.isPresent(index)
+          entries.isPresent(index) && isSelected.test(entries.getStoredKeyHash(index))
               ? new HistoryIndex.Entry(
                   entries.getSize(index),
                   entries.getChecksum(index),

@@ -3,13 +3,17 @@ package io.pomelo.broker.queue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.history.HistoryId;
+import io.pomelo.protocol.history.HistorySource;
+import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.index.IndexEditor;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.index.QueueLayout;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +35,8 @@ public final class GivenUpQueues {
    * @param openedPosition no record below it belongs to the queue
    * @param closedPosition nor does any from it on
    * @param releasedOffset the owner no longer reads the offsets below it
+   * @param isAncestor whether it stands for the owner's children of that queue, whose ids this
+   *     group has lost in a restore
    */
   public record GivenUpQueue(
       HistoryId id,
@@ -39,7 +45,9 @@ public final class GivenUpQueues {
       List<Integer> namedQueueIds,
       long openedPosition,
       long closedPosition,
-      long releasedOffset)
+      long releasedOffset,
+      HashRange hashRange,
+      boolean isAncestor)
       implements Encodable {
     static GivenUpQueue decode(ByteBuf source) {
       return new GivenUpQueue(
@@ -49,7 +57,20 @@ public final class GivenUpQueues {
           Wire.readList(source, ByteBuf::readInt),
           source.readLong(),
           source.readLong(),
-          source.readLong());
+          source.readLong(),
+          HashRange.decode(source),
+          source.readBoolean());
+    }
+
+    /**
+     * Returns whether a message of this queue belongs to its descendant with {@code range}. Those
+     * without a key, and those of a queue selector, stay in the first child.
+     */
+    public boolean belongsTo(HashRange range, long keyHash) {
+      long routingHash = KeyHash.getRoutingHash(keyHash);
+      return keyHash != KeyHash.NO_KEY && hashRange.contains(routingHash)
+          ? range.contains(routingHash)
+          : !isAncestor;
     }
 
     /** Returns whether the record at {@code position} that names a queue can be of this one. */
@@ -65,6 +86,8 @@ public final class GivenUpQueues {
       Wire.writeList(
           target.writeInt(layoutId).writeInt(ownerGroupId), namedQueueIds, ByteBuf::writeInt);
       target.writeLong(openedPosition).writeLong(closedPosition).writeLong(releasedOffset);
+      hashRange.encode(target);
+      target.writeBoolean(isAncestor);
     }
   }
 
@@ -94,6 +117,21 @@ public final class GivenUpQueues {
     return queuesById.get(id);
   }
 
+  /** Returns the queue of {@code source}, or else an ancestor that has its messages, or null. */
+  public @Nullable GivenUpQueue findHistory(HistorySource source) {
+    GivenUpQueue queue = queuesById.get(source.id());
+    return queue != null
+        ? queue
+        : queuesById.values().stream()
+            .filter(
+                other ->
+                    other.isAncestor()
+                        && other.id().topicId() == source.id().topicId()
+                        && other.hashRange().contains(source.hashRange().start()))
+            .min(Comparator.comparingLong(GivenUpQueue::releasedOffset))
+            .orElse(null);
+  }
+
   public List<GivenUpQueue> listQueues() {
     return List.copyOf(queuesById.values());
   }
@@ -101,6 +139,7 @@ public final class GivenUpQueues {
   /** Retains the entries of a queue that is about to be removed. */
   void addQueue(
       HistoryId id,
+      boolean isAncestor,
       IndexEditor.QueueState state,
       int ownerGroupId,
       List<Integer> namedQueueIds,
@@ -112,7 +151,15 @@ public final class GivenUpQueues {
     queuesById.put(
         id,
         new GivenUpQueue(
-            id, lastLayoutId, ownerGroupId, namedQueueIds, openedPosition, closedPosition, 0));
+            id,
+            lastLayoutId,
+            ownerGroupId,
+            namedQueueIds,
+            openedPosition,
+            closedPosition,
+            0,
+            state.range(),
+            isAncestor));
   }
 
   /** See {@link QueueMoves#releaseHistory}. */
@@ -131,7 +178,9 @@ public final class GivenUpQueues {
               queue.namedQueueIds(),
               queue.openedPosition(),
               queue.closedPosition(),
-              offset));
+              offset,
+              queue.hashRange(),
+              queue.isAncestor()));
     }
   }
 

@@ -23,10 +23,12 @@ import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.PrefixScale;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -258,11 +260,36 @@ public final class QueueMoves {
     long keyHash = queue.hashRange().start() << Integer.SIZE;
     givenUpQueues.addQueue(
         new HistoryId(topic.topicId(), queue.index(), queue.queueId()),
+        /* isAncestor= */ false,
         state,
         topic.routeKey(keyHash).groupId(),
         namedQueues.queueIds(),
         namedQueues.openedPosition(),
         context.dispatcher().getCommandPosition());
+  }
+
+  /**
+   * Keeps the messages of {@code parent} for the other groups that have its children. Only a
+   * restored group skips both a split and the move of a child.
+   */
+  void retainAncestor(
+      TopicMetadata topic,
+      QueueMetadata parent,
+      IndexEditor.QueueState state,
+      QueueMerges.NamedQueues namedQueues) {
+    Set<Integer> ownerIds = new HashSet<>(Set.of(context.groupId()));
+    for (QueueMetadata child : topic.listOpenQueues(parent.hashRange())) {
+      if (child.index() != parent.index() && ownerIds.add(child.groupId())) {
+        givenUpQueues.addQueue(
+            new HistoryId(topic.topicId(), child.index(), parent.queueId()),
+            /* isAncestor= */ true,
+            state,
+            child.groupId(),
+            namedQueues.queueIds(),
+            namedQueues.openedPosition(),
+            context.dispatcher().getCommandPosition());
+      }
+    }
   }
 
   void captureCheckpoint(CheckpointBuilder builder) {
@@ -317,7 +344,8 @@ public final class QueueMoves {
                 move.sourceGroupId(),
                 version,
                 new HistoryId(
-                    mapping.topicId(), range.firstIndex() + part, range.firstQueueId() + part)));
+                    mapping.topicId(), range.firstIndex() + part, range.firstQueueId() + part),
+                range.hashRange().getPart(part, range.queueCount())));
       }
     }
     return sourcesByQueueId;

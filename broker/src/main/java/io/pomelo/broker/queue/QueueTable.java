@@ -44,6 +44,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -816,6 +817,14 @@ public final class QueueTable implements BrokerComponent {
     LayoutDifference difference =
         LayoutDifference.compute(previous, topic, context.groupId(), moves::isHidden);
     long position = dispatcher.getCommandPosition();
+    Stream.concat(
+            difference.splits().stream().map(QueueSplit::parent), difference.departures().stream())
+        .distinct()
+        .filter(queue -> !queue.isSealed())
+        .forEach(
+            queue ->
+                moves.retainAncestor(
+                    topic, queue, getState(queue), merges.findNamedQueues(queue.queueId())));
     for (QueueSplit split : difference.splits()) {
       int parentId = split.parent().queueId();
       QueueAncestries.Entry childAncestry =

@@ -516,6 +516,49 @@ class MoveServiceTest {
     assertThat(cluster.readBodies()).containsExactly("committed", "timer");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sourceThatIsRestoredToBeforeASplitServesEachChildItsHistory(boolean movesBothChildren) {
+    List<String> bodies = IntStream.range(0, 40).mapToObj(index -> "key-" + index).toList();
+    bodies.forEach(body -> client.sendMessage(body, body));
+    cluster
+        .getEndpoint(0)
+        .executeRequest(
+            new RecordingConnection(),
+            FrameType.DELETE_SUBSCRIPTION,
+            new SubscriptionId("billing", cluster.getTopic().topicId()));
+    BrokerFixture source = cluster.groups.getFirst();
+    source.publishCheckpoint();
+    long backupPosition = source.log.getAppliedPosition();
+    cluster.groups.forEach(group -> group.log.setFollowerBacklogDelayMs(101));
+    cluster.moveShard(cluster.detachHashesFrom(1L << 30), 1);
+    if (movesBothChildren) {
+      cluster.moveShard(0, 2);
+    }
+
+    cluster.restoreGroup(0, backupPosition);
+    cluster.awaitConfirmations();
+    cluster.runForMs(3000);
+
+    assertThat(cluster.readBodies()).containsExactlyInAnyOrderElementsOf(bodies);
+    assertThat(cluster.readDeliveries())
+        .allMatch(
+            delivery ->
+                cluster
+                    .getTopic()
+                    .listQueues()
+                    .get(delivery.queueIndex())
+                    .hashRange()
+                    .contains(
+                        KeyHash.getRoutingHash(KeyHash.hashKey(delivery.key().getBytes(UTF_8)))),
+            "is in the queue of its key");
+    cluster.groups.forEach(group -> group.log.setFollowerBacklogDelayMs(0));
+    cluster.runUntil(
+        "the history is released",
+        () -> cluster.getBroker(0).getQueues().getMoves().getGivenUpQueues().getCount() == 0);
+    assertThat(cluster.readBodies()).containsExactlyInAnyOrderElementsOf(bodies);
+  }
+
   @Test
   void restoredSourceLearnsOfAnUnpublishedHandoverBeforeItServes() {
     client.sendMessage("a", "before");

@@ -26,10 +26,7 @@ class GrowthHistoryTest {
   private static final long SEED = Long.getLong("growth.seed", 1);
   private static final int BACKLOG_COUNT = 1000;
 
-  /**
-   * A fault or a lost lease permits the others, except for the wrong lookups that {@code
-   * GrowthLookupTest} reproduces. The run prints them all.
-   */
+  /** A fault or a lost lease permits the others. The run prints them all. */
   private static final Set<Anomaly> VIOLATIONS =
       EnumSet.complementOf(
           EnumSet.of(
