@@ -40,7 +40,8 @@ All tests are in `QueueHistoryTest`, unless they are named otherwise.
 | A restore or an abandonment that loses it | The owner logs the gap | `ownerLogsTheLossOfHistoryThatItsSourceNoLongerHas` |
 | A move that the controller undoes | The source takes its queue back with all entries | `sourceServesItsMessagesAgainIfTheMoveIsUndone` |
 | A backup | Its cut pauses all leaders, so it has no release without the copy before it | None |
-| An overloaded or full target | The copy pauses | Each test pauses it with a lagging follower. A full disk is not tested |
+| An overloaded or full target | The copy pauses. After 30 s of overload, it continues at an eighth of its rate | `groupThatStaysBusyCopiesAfterItHasYielded`. A full disk is not tested |
+| A source that is restored to before a split | It keeps the parent for each owner of a child, and filters it by the hash range in the request | `MoveServiceTest#sourceThatIsRestoredToBeforeASplitServesEachChildItsHistory` |
 | Data of version 3 | The source reads routing hashes only for a split owner | The cases with version 3 |
 
 ## What failed
@@ -55,9 +56,5 @@ The rate limit of 32 MiB/s is a guess: 10 GiB take 5 minutes, and 1.1 TB take 9 
 
 ## What remains
 
-1. The Remoting connector's lookup by id sends `LOCATE_MESSAGE` without a group, so it does not follow a move. `client.inspection.MessageLookup` shows the steps.
-2. A dead-letter queue is resolved offset by offset. After a split of one, nobody resolves a sibling's offsets, so its watermark and its expiry may stop there. This is from reading, and has no test.
-3. A source that is restored to before a split, and finds a child already in another group, does not serve that child's history. The owner logs the loss.
-4. A target that is always over 100 ms behind never copies, so the removal of its source waits for the history to expire.
-5. Measure the copy under load, with 10 GiB of history, and choose its rate from that.
-6. `BrokerCluster` and `MoveCluster` are two fixtures of several groups, and can become one.
+1. Measure the copy under load, with 10 GiB of history, and choose its rate from that.
+2. `BrokerCluster` and `MoveCluster` are two fixtures of several groups, and can become one.

@@ -90,8 +90,14 @@ Keeping the timers' rows in both groups would have needed no forwarding, but one
 
 ## What the freeze costs
 
-A batch mixes shards, and its successors cannot pass it, so the source delays all its sends, and all its firing. In the simulator with 1 ms
-disks, that takes four commits. It was not measured on real processes. Rejecting only the shard's records would have made every producer resend them.
+The freeze takes four commits. The source fires no timer and applies no decision or cancellation meanwhile, since those name no queue.
+
+| Option for sends | Result |
+|---|---|
+| Delay all (first design) | A silent target delayed every key of the source for 800 ms, again and again |
+| Delay only the batches that have the shard's records | Nearly every batch has one, and its successors cannot pass it |
+| A session for each shard | A producer learns of a pending move only at its next refresh, up to 10 s later |
+| Reject the shard's records in apply (chosen) | The rest of the batch is stored. The producer resends them as after a handover, where it has to anyway. During a long freeze, it does so once for every two round trips, and each attempt takes log space |
 
 ## Wrong guesses, and what found them
 
@@ -107,15 +113,9 @@ disks, that takes four commits. It was not measured on real processes. Rejecting
 
 - The outcome of a decision or a firing stays in the group where it happened. After that group's removal, a repeated request gets `GROUP_NOT_FOUND`.
 - A cancellation of a moved timer reads its bucket in the owner, and is sent to all groups.
-- Until the activation, `timer count` and the pending-timer metric count a copied timer in both groups.
+- `timer count` and the pending-timer metric count a copied timer in both groups, until the source has swept its bucket some seconds after the move.
 
 ## Remaining work, in order
 
-1. `--growth` seed 17 at 3f31f9ba fails with "stock call 264 was recalled, but arrived". The cause is unknown.
-2. A `findMessages` that overlaps a move fails with `QUEUE_SEALED`, which makes `CrossGroupRetryTest#retryAfterItsQueueHasMovedIsStoredOnce`
-   fail in some runs. Continuing at the same offset in the new owner was tried, and is not enough: a drain may split the queue first,
-   so `SourceReader` has to continue in every queue that covers the old hash range.
-3. Seed 353 of `MoveFaultTest` (`-Dmove.firstSeed=353 -Dmove.seeds=354`) is the only one of the first 400 that fails. A repeated cancellation gets
-   `TIMEOUT`, because the bucket lacks the timer and the log no longer has its record. docs/producers.md allows that result, but `MoveHistory` does not.
-4. The freeze is unmeasured with 2.4 million timers. With 800,000, one shard moved without a failed send, but the run then failed in the
-   benchmark's wait for queue ownership, which seems to count the queues of the timers' topic. Its `remove-group` step never ran.
+1. Time `benchmarks/growth add-group` at its full size on an idle machine. The freeze is unmeasured with 2.4 million timers.
+2. Let timers fire and decisions apply outside the frozen shard.

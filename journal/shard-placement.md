@@ -48,7 +48,9 @@ Each replica samples visible messages at random distances into a ring of 8,192, 
 messages cost a decrement and a branch. Counters for each queue were rejected: they cannot locate load inside a queue, which a cut needs, and name no keys.
 Samples from before a shard's arrival are dropped, or a second rebalance would see that shard as idle.
 
-Disk use is known only for a group, and is attributed to its keys by their byte rates. A group that is full of an idle topic therefore gives away busy keys instead.
+Disk use comes from the size curves that early expiry keeps above half of the capacity, which is also where the planner starts to weigh it. A group reports up to 1,024
+samples at equal distances in its queues' bytes, since a size for each of 30,000 queues in 333 groups would be 10 million entries. The first design attributed a group's
+disk use to its keys by their byte rates, so a group that was full of an idle topic gave away busy keys.
 
 ## Interactions
 
@@ -76,10 +78,6 @@ continue would need a second, held-back queue for each group; it was not built.
 
 ## Remaining work, in order
 
-1. Two of the `--growth` seeds 0 to 59 fail: 17 (a recalled timer of a stock client arrives) and 44 (an entry waits in apply without pending I/O).
-2. `bench chaos growth` and `GrowthCommandTest` have not run with shards, nor has a client of release 0.3.0 against a move. The output of `--dry-run`,
-   `cluster progress` and `topic describe`, and the console's topic page, have no test.
-3. The checker orders timers across splits and moves, but does not detect overlapping calls of a key: simulated handlers take no time.
-4. Disk use is not measured by topic, so a rebalance does not move an idle, large topic. The sampler's cost is not timed.
-5. `CodecPropertyTest` still fails for `TopicConfig` and `TopicMetadata`, whose own encodings omit `minRetentionMs`.
-6. The names of `protocol.growth` and of the command line's `Growth*` classes are unchanged.
+1. The sampler's cost is not timed. Pending timers are spread evenly over a group's hashes, whatever their keys.
+2. The console's topic page has no test with rates.
+3. The names of `protocol.growth` and of the command line's `Growth*` classes are unchanged.

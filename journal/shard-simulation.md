@@ -1,0 +1,31 @@
+# Simulating splits and moves
+
+## Problem
+
+Simulated handlers took no time, so no run could show two overlapping calls of a key. Random faults rarely hit the few milliseconds of a handover, and backups were
+taken only of a settled cluster.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How a call takes time | Three of ten workers run on a real thread, which the kernel's thread waits for | Running the kernel inside the call: calls would have to end in the reverse order of their starts. Virtual threads: the client probes them for starvation in real time |
+| Which overlap is allowed | One whose earlier call has lost its lease, or its process | Any during a fault: that is most of a run |
+| When a delivery counts for the order | At the call's start | At its end: a call that outlasts its lease would look like a reorder |
+| For how long calls are slow | During the faults | Until the sending stops: the backlog filled the disk, and the run never recovered |
+| Faults at a move's steps | After 30% of the requests for a freeze or a decision, on the leader of the source, the target or the controller | |
+| A move for the backup | A rebalance after skewed sends, whose backlog each restored history must deliver under its ids | `remove-group`: the group would be shut down between the histories |
+
+## Speed
+
+A growth seed takes about 5 s of CPU time. In a profile of 50 seeds, no method had 4%: polling the replicas took 53%, their I/O 17%, and the audit of their states 10%.
+Fewer polls would change what is tested, so 10,000 seeds need about 14 core-hours.
+
+## Sweeps
+
+| Finding | Frequency |
+|---|---|
+| [A split dead-letter queue never expired](bugs/growth-split-dead-letters-never-expire.md) | 1 of 25 seeds |
+| [A target's memory ledger differed between replicas](bugs/growth-import-memory-differs.md) | 1 of 50 |
+| [A snapshot transfer from a full disk never finished](bugs/raft-snapshot-starves-on-full-disk.md) | 2 of 300 |
+| [A fired timer was reported as cancelled](bugs/growth-fired-timer-reported-cancelled.md) | Once |
