@@ -60,8 +60,10 @@ public record ClusterDirectory(Path path) {
   public void markRemoved(int nodeId) throws IOException {
     Files.writeString(
         getRemovalMarker(nodeId),
-        "This node's group has left the cluster. After 'cluster remove-group', its data directory can be deleted.\n"
-            + "After a restore or a promotion, first deliver its messages with 'cluster adopt-group'.\n");
+        """
+        This node's group has left the cluster. After 'cluster remove-group', its data directory can be deleted.
+        After a restore or a promotion, first deliver its messages with 'cluster adopt-group'.
+        """);
   }
 
   /** A restore can return a group that was removed after the backup. */
