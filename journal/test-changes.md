@@ -454,3 +454,4 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | `PartialSubscriptionScenarioTest` | Its cases run unchanged at format versions 3 and 4 (`PartialSubscriptionCases`), except six that create a subscription without the controller or require that one group's outage stops expiry. Those run unchanged at version 3 (`LegacySubscriptionScenarioTest`). At version 4, `#startInAGroupThatHasMissedTheCreationFailsAndLaterKeepsTheOrder`, `#isolatedGroupNeitherExpiresNorSkipsNorReplays`, `#expiryResumesWhenEitherTheControllerOrTheOtherGroupReturns` and the simulator's `SubscriptionWorkload` replace them |
 | `SharedTopicOutageScenarioTest`, three cases, and `FullRoundScenarioTest#outageCountsFromItsFirstFailedRound` | They also stop the controller, without which expiry no longer stops. The assertions are unchanged |
 | `GrowthScenarioTest#moveCompletesWithoutTheControllerOnceItIsPending` | Its consumer group subscribes before the controller stops |
+| `FixedSeedsTest#firstSeedsWithGrowthPassAndReachEveryOperation` | It must now also reach a backup during a move, which 20 seeds can miss. Like the other case, it continues until it has reached every event |

@@ -38,6 +38,7 @@ public final class Simulation {
   private static final long PROGRESS_TIMEOUT_NANOS = 90 * Kernel.SECOND;
   private static final double UPGRADE_SHARE = 0.2;
   private static final double RESTORE_SHARE = 0.2;
+  private static final double RESTORE_SHARE_WITH_GROWTH = 0.4;
   private static final double SELF_ASSIGNMENT_SHARE = 0.25;
   private static final double SUBSCRIPTION_SHARE = 0.5;
   private static final double ADMINISTRATION_SHARE = 0.4;
@@ -146,7 +147,7 @@ public final class Simulation {
       simulation.faults.runRandomFaults(
           drawSettings(kernel, FaultSettings::drawSettings), FAULT_PHASE_NANOS);
       simulation.finishRun();
-      if (kernel.getRandom().nextBoolean(RESTORE_SHARE)) {
+      if (kernel.getRandom().nextBoolean(hasGrowth ? RESTORE_SHARE_WITH_GROWTH : RESTORE_SHARE)) {
         simulation.runRestores();
       }
     } catch (RuntimeException e) {

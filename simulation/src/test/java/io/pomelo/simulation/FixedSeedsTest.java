@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 class FixedSeedsTest {
   private static final int MIN_SEED_COUNT = 80;
   private static final int MAX_SEED_COUNT = 400;
+  private static final int MAX_GROWTH_SEED_COUNT = 100;
   private static final int BATCH_SIZE = 20;
   private static final int THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
 
@@ -47,14 +48,18 @@ class FixedSeedsTest {
   void firstSeedsWithGrowthPassAndReachEveryOperation() throws InterruptedException {
     SweepReport report = new SweepReport(0);
 
-    SeedSweep.runSeeds(
-        0,
-        BATCH_SIZE,
-        THREAD_COUNT,
-        seed -> Simulation.runSeed(seed, /* hasGrowth= */ true, null),
-        report::addResult);
-
-    assertThat(report.listFailures()).isEmpty();
+    for (int firstSeed = 0;
+        firstSeed < MAX_GROWTH_SEED_COUNT
+            && Arrays.stream(GrowthEvent.values()).anyMatch(event -> report.countSeeds(event) == 0);
+        firstSeed += BATCH_SIZE) {
+      SeedSweep.runSeeds(
+          firstSeed,
+          BATCH_SIZE,
+          THREAD_COUNT,
+          seed -> Simulation.runSeed(seed, /* hasGrowth= */ true, null),
+          report::addResult);
+      assertThat(report.listFailures()).isEmpty();
+    }
     assertThat(GrowthEvent.values()).allMatch(event -> report.countSeeds(event) > 0, "was reached");
   }
 
