@@ -30,7 +30,7 @@ never after a step of a later operation on the same subject.
 | Split or move | The group logs a refusal. The next step gives each new queue the offset of its hashes |
 | Another reset | Runs afterward |
 | Open transaction, pending timer | Unaffected: their messages get offsets above the plan's |
-| Topic deleted | Fails; nothing remains to reset |
+| Topic or subscription deleted | Fails; nothing remains to reset |
 | Restore or promotion of the controller | Fails, with its count of finished queues: a lost later operation may have followed it |
 | Full disk | Uses the reserved space, as commits do |
 | Mixed versions | Refused until all groups have format version 4 |
@@ -92,5 +92,6 @@ by which time two steps of a reset had ended. The faults are now scheduled from 
 - A reset or a dead-letter move cannot be cancelled. One that waits for a broker group delays the later ones of its consumer group.
 - A replacement does not tell the old node that it was replaced, and the random simulator runs start no replacement.
 - A rollback reaches a broker group through its leader. A group that loses its majority after the publication needs `cluster promote-survivor`, as before.
+- Sealed queues are refused, so until their conversion only a client of 0.3.0 can dead-letter a message that blocks a key.
 - Copies are sent one at a time, with four commits each.
 - Delete `CHANGE_PROGRESS` together with the support for clients of 0.3.0.

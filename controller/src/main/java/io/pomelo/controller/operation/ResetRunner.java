@@ -8,6 +8,8 @@ import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.ResetSubscriptionRequest;
+import io.pomelo.protocol.metadata.SubscriptionMetadata;
+import io.pomelo.protocol.metadata.SubscriptionTable;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.operation.Outcome;
 import java.util.ArrayList;
@@ -78,6 +80,20 @@ final class ResetRunner {
               ErrorCode.TOPIC_NOT_FOUND, "topic '" + request.topicName() + "' was deleted"));
       return;
     }
+    SubscriptionTable subscriptions = run.getMetadata().getSubscriptions();
+    SubscriptionMetadata subscription =
+        subscriptions.findSubscription(request.consumerGroup(), topic.topicId());
+    long operationId = run.getOperation().getId();
+    boolean predatesOperation =
+        subscription != null && subscription.createdVersion() <= operationId;
+    if (!predatesOperation
+        && subscriptions.getTopic(topic.topicId()).deletedVersion() > operationId) {
+      run.fail(
+          completedCount,
+          new Outcome(
+              ErrorCode.SUBSCRIPTION_NOT_FOUND, "the subscription was deleted during the reset"));
+      return;
+    }
     List<ChangeProgressRequest.QueueOffset> offsets = new ArrayList<>();
     int groupId = 0;
     long endHash = startHash;
@@ -97,7 +113,7 @@ final class ResetRunner {
     ChangeProgressRequest change =
         new ChangeProgressRequest(
                 new SubscriptionId(request.consumerGroup(), topic.topicId()),
-                /* createsSubscription= */ true,
+                /* createsSubscription= */ !predatesOperation || !subscriptions.isImported(topic),
                 ChangeProgressRequest.Action.RESET,
                 offsets)
             .withLayoutVersion(topic.layoutVersion());

@@ -7,9 +7,12 @@ import io.pomelo.client.AdminClient;
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.operation.OperationStatus;
 import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.cluster.SingleRequest;
+import io.pomelo.simulation.kernel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -125,6 +128,32 @@ class ResetOperationScenarioTest {
     assertThatThrownBy(() -> scenario.awaitResult(reset.result()))
         .hasMessageContaining("of its 6 items");
     assertThat(scenario.awaitResult(admin.listOperationsAsync())).isEmpty();
+  }
+
+  @Test
+  void resetDoesNotBringADeletedSubscriptionBack() {
+    BlockedReset reset = startBlockedReset(1);
+    OperationFault.awaitControllerLeader(scenario);
+    CompletableFuture<Boolean> deletion = new CompletableFuture<>();
+    SingleRequest.sendRequest(
+        topic.sender.machine.getHost(),
+        new EventLoop(topic.sender.process.getProcess(), () -> {}),
+        scenario.awaitLeader(),
+        FrameType.DELETE_SUBSCRIPTION,
+        new SubscriptionId(NAME, topic.metadata.topicId()),
+        _ -> deletion.complete(true),
+        (_, _) -> deletion.complete(false));
+    assertThat(scenario.awaitResult(deletion)).isTrue();
+
+    reset.restart().run();
+
+    OperationFault.awaitIdleController(scenario);
+    assertThat(
+            scenario
+                .awaitResult(admin.describeClusterAsync())
+                .getSubscriptions()
+                .findSubscription(NAME, topic.metadata.topicId()))
+        .isNull();
   }
 
   @Test
