@@ -6,7 +6,7 @@ A restore or a promotion can continue without a group that was added later. That
 ([the bug](bugs/recovery-promotion-drops-added-group.md)).
 
 **Invariant.** After a successful adoption, the cluster has every message and timer of the group that some subscription had not acknowledged, in each key's order.
-A half message is among them if and only if the operator has committed it. The group itself is never changed.
+A half message is among them if and only if the operator has committed it. The group's messages are never changed.
 
 ## Options
 
@@ -34,3 +34,14 @@ None but the first was built, so there are no numbers.
 | Stock clients | Their properties are copied. Their recall handles name the old group, and fail |
 
 `GroupAdoptionTest` covers a promotion with a backlog, both decisions, waiting messages, fired, pending and cancelled timers, a missing topic, and the refusals other than another cluster's.
+
+## Wrong guesses
+
+An independent model found these on real processes. `AdoptionCommandTest` and `AdoptGroupCommandTest` have them.
+
+| Guess | Effect | Correction |
+|---|---|---|
+| The group's nodes are running | A restore marks them as removed, and the marker said that their data could be deleted | The command starts them |
+| A record can be sent as it is | A retry names its topic's old id, so consumers skipped 16 of 16 | That property is removed |
+| Consumers recreate their subscriptions | One that starts at the latest skipped its backlog | They are created first |
+| The group knows that it was given up | Not after a restore at other addresses | The command compares the topologies, and excludes the group |

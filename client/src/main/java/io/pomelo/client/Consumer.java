@@ -8,10 +8,10 @@ public interface Consumer extends AutoCloseable {
   int getAssignedQueueCount();
 
   /**
-   * Makes a reader continue at {@code position} in the queues that it names, and returns once the
-   * earlier handler calls have ended. As in a reset, a call that has hung for 5 s is interrupted if
-   * the position skips its message. A failed seek changes nothing. A handler must use {@link
-   * #seekAsync}, and not wait for it.
+   * Makes a reader continue at {@code position} in the topics that it applies to, and returns once
+   * the earlier handler calls have ended. As in a reset, a call that has hung for 5 s is
+   * interrupted if the position skips its message. A failed seek changes nothing. A handler must
+   * use {@link #seekAsync}, and not wait for it.
    *
    * @throws io.pomelo.protocol.PomeloException with INVALID_ARGUMENT for a member of a consumer
    *     group, whose progress {@link ConsumerGroupAdmin#applyReset} changes

@@ -54,7 +54,7 @@ public interface ConsumerBuilder {
 
   /**
    * Starts a reader at {@code position}. That needs a leader in each broker group of its topics. A
-   * queue that the position does not name starts as it would without one.
+   * topic that the position does not name starts as it would without one.
    */
   ConsumerBuilder startAt(ReadPosition position);
 

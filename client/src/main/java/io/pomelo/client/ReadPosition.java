@@ -19,8 +19,9 @@ public sealed interface ReadPosition {
   }
 
   /**
-   * A checkpoint: for each topic and queue index, the offset of the next message. It stays valid
-   * across splits and moves. An offset beyond its queue's end is refused, as is an unknown queue.
+   * A checkpoint: for each topic and queue index, the offset of the next message. A queue that it
+   * lacks, such as one from a later split, starts at its oldest message, so nothing is skipped. An
+   * offset beyond its queue's end is refused, as is an unknown queue.
    */
   static ReadPosition ofOffsets(Map<String, Map<Integer, Long>> offsetsByTopic) {
     return new Offsets(offsetsByTopic);

@@ -1,5 +1,6 @@
 package io.pomelo.broker.queue;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
@@ -11,6 +12,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.ExcludedGroupDescription;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.storage.checkpoint.Checkpoint;
@@ -48,8 +50,8 @@ public final class GroupExclusion implements BrokerComponent {
         .dispatcher()
         .registerLeaderHandler(
             FrameType.DESCRIBE_EXCLUDED_GROUP,
-            _ -> Encodable.EMPTY,
-            (request, _) -> request.sendResponse(describeGroup(metadata.get())));
+            ByteBuf::readBoolean,
+            (request, excludes) -> request.sendResponse(describeGroup(metadata.get(), excludes)));
   }
 
   /** Returns whether an excluded group answers {@code type}. */
@@ -57,15 +59,19 @@ public final class GroupExclusion implements BrokerComponent {
     return ADOPTION_READS.contains(type);
   }
 
-  private ExcludedGroupDescription describeGroup(ClusterMetadata metadata) {
+  private ExcludedGroupDescription describeGroup(ClusterMetadata metadata, boolean excludes) {
     int groupId = context.groupId();
-    if (!isExcluded()) {
-      throw new PomeloException(
-          ErrorCode.INVALID_ARGUMENT, "group " + groupId + " is part of its cluster");
+    GroupMetadata group = metadata.getTopology().findGroup(groupId);
+    if (group == null) {
+      throw new PomeloException(ErrorCode.GROUP_NOT_FOUND, "group " + groupId + " has no queues");
+    }
+    if (excludes) {
+      proposeExclusion();
     }
     return new ExcludedGroupDescription(
         metadata.getClusterId(),
-        groupId,
+        group,
+        isCommitted,
         metadata.streamTopics().filter(topic -> !topic.listRanges(groupId).isEmpty()).toList());
   }
 

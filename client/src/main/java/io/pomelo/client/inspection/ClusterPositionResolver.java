@@ -68,13 +68,11 @@ public final class ClusterPositionResolver implements PositionResolver {
   private CompletableFuture<Optional<List<RangeOffset>>> tryResolveTopic(
       MetadataLookup view, TopicMetadata topic, ReadPosition position) {
     List<QueueMetadata> queues = topic.listQueues();
-    int expectedCount = queues.size();
     if (position instanceof ReadPosition.Offsets checkpoint) {
-      Set<Integer> indexes = getOffsets(checkpoint, topic).keySet();
-      indexes.forEach(index -> MetadataLookup.getQueueByIndex(queues, index));
-      expectedCount = indexes.size();
+      getOffsets(checkpoint, topic)
+          .keySet()
+          .forEach(index -> MetadataLookup.getQueueByIndex(queues, index));
     }
-    int requiredCount = expectedCount;
     return LeaderRequests.flatMapEach(
             MetadataLookup.listGroupIds(topic),
             groupId -> resolveGroup(view, topic, groupId, position))
@@ -90,7 +88,7 @@ public final class ClusterPositionResolver implements PositionResolver {
                     .thenApply(current -> current.getMetadata().getTopic(topic.name()))
                     .thenApply(
                         current ->
-                            offsets.size() == requiredCount
+                            offsets.size() == queues.size()
                                     && current.queueRanges().equals(topic.queueRanges())
                                 ? Optional.of(offsets)
                                 : Optional.empty()));
@@ -125,10 +123,8 @@ public final class ClusterPositionResolver implements PositionResolver {
       result =
           CompletableFuture.completedFuture(Math.min(uniform.offset(), description.endOffset()));
     } else {
-      Long offset = getOffsets((ReadPosition.Offsets) position, topic).get(queue.index());
-      if (offset == null) {
-        return CompletableFuture.completedFuture(List.of());
-      }
+      long offset =
+          getOffsets((ReadPosition.Offsets) position, topic).getOrDefault(queue.index(), 0L);
       if (offset > description.endOffset()) {
         throw new PomeloException(
             ErrorCode.INVALID_ARGUMENT,

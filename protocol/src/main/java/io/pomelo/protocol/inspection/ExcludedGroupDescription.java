@@ -3,32 +3,40 @@ package io.pomelo.protocol.inspection;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import java.util.UUID;
 
 /**
- * The response to DESCRIBE_EXCLUDED_GROUP, which has an empty body. A group that is part of its
- * cluster answers INVALID_ARGUMENT.
+ * The response to DESCRIBE_EXCLUDED_GROUP. Its request is a boolean: whether the group is to
+ * exclude itself first, as it does when it learns of a restore that lacks it.
  *
+ * @param isExcluded whether the exclusion is committed
  * @param topics those with queues in the group, as the group knows them
  */
-public record ExcludedGroupDescription(UUID clusterId, int groupId, List<TopicMetadata> topics)
+public record ExcludedGroupDescription(
+    UUID clusterId, GroupMetadata group, boolean isExcluded, List<TopicMetadata> topics)
     implements Encodable {
   public static ExcludedGroupDescription decode(ByteBuf source) {
     return new ExcludedGroupDescription(
         Wire.readUuid(source),
-        Wire.readVarInt(source),
+        GroupMetadata.decode(source),
+        source.readBoolean(),
         Wire.readList(
             source, item -> TopicMetadata.decode(item).withMinRetentionMs(Wire.readVarLong(item))));
+  }
+
+  public int getGroupId() {
+    return group.groupId();
   }
 
   @Override
   public void encode(ByteBuf target) {
     Wire.writeUuid(target, clusterId);
-    Wire.writeVarInt(target, groupId);
+    group.encode(target);
     Wire.writeList(
-        target,
+        target.writeBoolean(isExcluded),
         topics,
         (item, topic) -> {
           topic.encode(item);

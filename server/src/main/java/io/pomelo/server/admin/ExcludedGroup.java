@@ -19,10 +19,13 @@ import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.inspection.SubscriptionStatus;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.support.Retries;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -71,7 +74,7 @@ final class ExcludedGroup implements Closeable {
     this.description = description;
     for (TopicMetadata topic : description.topics()) {
       topic
-          .listQueues(description.groupId())
+          .listQueues(description.getGroupId())
           .forEach(queue -> queuesById.put(queue.queueId(), new TopicQueue(topic, queue)));
     }
   }
@@ -83,21 +86,66 @@ final class ExcludedGroup implements Closeable {
     for (HostPort address : addresses) {
       NodeSession session = new NodeClient(connector, address).openSession(REQUEST_TIMEOUT);
       try {
-        ExcludedGroupDescription description =
-            ExcludedGroupDescription.decode(
-                session.sendRequest(FrameType.DESCRIBE_EXCLUDED_GROUP, Encodable.EMPTY));
-        if (description.groupId() == groupId) {
+        ExcludedGroupDescription description = describeGroup(session, /* excludes= */ false);
+        if (description.getGroupId() == groupId) {
           return new ExcludedGroup(session, description);
         }
-        refusals.add(address + ": the node belongs to group " + description.groupId());
+        refusals.add(address + ": the node belongs to group " + description.getGroupId());
       } catch (IOException e) {
         refusals.add(String.valueOf(e.getMessage()));
       }
       session.close();
     }
     throw new IOException(
-        "no node leads a group %d that its cluster has given up: %s"
-            .formatted(groupId, String.join("; ", refusals)));
+        "no node leads group %d: %s".formatted(groupId, String.join("; ", refusals)));
+  }
+
+  private static ExcludedGroupDescription describeGroup(NodeSession session, boolean excludes)
+      throws IOException {
+    return ExcludedGroupDescription.decode(
+        session.sendRequest(
+            FrameType.DESCRIBE_EXCLUDED_GROUP, target -> target.writeBoolean(excludes)));
+  }
+
+  /** A group cannot learn by itself of a cluster that was restored at other addresses. */
+  void excludeGroup() throws IOException {
+    Retries.runWithRetries(REQUEST_TIMEOUT, () -> checkUnchanged(/* excludes= */ true));
+  }
+
+  /** Fails unless the group still refuses clients, and has the queues that it had. */
+  void checkUnchanged(boolean excludes) throws IOException {
+    ExcludedGroupDescription current = describeGroup(session, excludes);
+    if (!current.isExcluded() || !current.topics().equals(description.topics())) {
+      throw new IOException(
+          "group %d still serves another copy of the cluster; stop that copy's other nodes, and repeat the command"
+              .formatted(description.getGroupId()));
+    }
+  }
+
+  /** A restored controller may have given the id to another group. */
+  boolean isPartOf(ClusterMetadata metadata) {
+    GroupMetadata listed = metadata.getTopology().findGroup(description.getGroupId());
+    return listed != null
+        && listed.initialDirectoryIds().equals(description.group().initialDirectoryIds());
+  }
+
+  List<TopicMetadata> listTopics() {
+    return description.topics();
+  }
+
+  /** Returns the consumer groups of each topic id. */
+  Map<Integer, Set<String>> listSubscriptions() throws IOException {
+    Map<Integer, Set<String>> groupsByTopicId = new HashMap<>();
+    readPages(
+        FrameType.LIST_SUBSCRIPTIONS,
+        Cursor.START,
+        cursor -> new ListSubscriptionsRequest("", cursor),
+        SubscriptionStatus::decode,
+        status ->
+            groupsByTopicId
+                .computeIfAbsent(status.topicId(), _ -> new TreeSet<>())
+                .add(status.consumerGroup()));
+    return groupsByTopicId;
   }
 
   UUID getClusterId() {
@@ -109,17 +157,7 @@ final class ExcludedGroup implements Closeable {
    * is the queue's start if it has no subscription.
    */
   Map<Integer, Long> findBacklogStarts() throws IOException {
-    Map<Integer, Set<String>> groupsByTopicId = new HashMap<>();
-    readPages(
-        FrameType.LIST_SUBSCRIPTIONS,
-        Cursor.START,
-        cursor -> new ListSubscriptionsRequest("", cursor),
-        SubscriptionStatus::decode,
-        status ->
-            groupsByTopicId
-                .computeIfAbsent(status.topicId(), _ -> new TreeSet<>())
-                .add(status.consumerGroup()));
-
+    Map<Integer, Set<String>> groupsByTopicId = listSubscriptions();
     Map<Integer, Long> offsetsByQueueId = new LinkedHashMap<>();
     queuesById.keySet().forEach(queueId -> offsetsByQueueId.put(queueId, Long.MAX_VALUE));
     for (TopicMetadata topic : description.topics()) {
@@ -191,7 +229,7 @@ final class ExcludedGroup implements Closeable {
     ByteBuf record = Unpooled.wrappedBuffer(found.recordPrefix());
     int queueId = MessageRecord.getQueueId(record, 0);
     return new StoredRecord(
-        new MessageId(getClusterId(), description.groupId(), found.position())
+        new MessageId(getClusterId(), description.getGroupId(), found.position())
             .toOriginalId(record, 0),
         Objects.requireNonNull(queuesById.get(queueId), () -> "queue " + queueId + " is unknown"),
         found);

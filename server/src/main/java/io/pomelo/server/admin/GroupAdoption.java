@@ -1,12 +1,11 @@
 package io.pomelo.server.admin;
 
 import io.netty.buffer.ByteBuf;
-import io.pomelo.client.AdminClient;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.SendResult;
-import io.pomelo.client.TopicSettings;
+import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.metadata.ClusterMetadata;
@@ -33,8 +32,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /**
- * Sends the cluster what a group that it has given up still owes to consumers. The group is only
- * read, so an interrupted adoption can be repeated, which causes duplicates. See
+ * Sends the cluster what a group that it has given up still owes to consumers. Its messages are
+ * only read, so an interrupted adoption can be repeated, which causes duplicates. See
  * journal/group-adoption.md.
  */
 public final class GroupAdoption implements Closeable {
@@ -55,14 +54,16 @@ public final class GroupAdoption implements Closeable {
 
   private final ExcludedGroup group;
   private final PomeloClient client;
-  private final Set<String> topicNames = new HashSet<>();
+  private final NodeConnector connector;
 
   /** In log order, which is each key's order. They have no bodies. */
   private final List<StoredRecord> heldMessages = new ArrayList<>();
 
   private final Map<Long, UndecidedTransaction> transactionsByPosition = new LinkedHashMap<>();
 
-  private GroupAdoption(ExcludedGroup group, PomeloClient client) throws IOException {
+  private GroupAdoption(ExcludedGroup group, PomeloClient client, NodeConnector connector)
+      throws IOException {
+    this.connector = connector;
     this.group = group;
     this.client = client;
     ClusterMetadata metadata = client.newAdminClient().describeCluster();
@@ -71,7 +72,15 @@ public final class GroupAdoption implements Closeable {
           "the group belongs to cluster %s, not to %s"
               .formatted(group.getClusterId(), metadata.getClusterId()));
     }
-    metadata.listTopics().forEach(topic -> topicNames.add(topic.name()));
+    if (group.isPartOf(metadata)) {
+      throw NodeReplacement.newRefusal("the group is part of the cluster");
+    }
+    loadTransactions();
+  }
+
+  private void loadTransactions() throws IOException {
+    heldMessages.clear();
+    transactionsByPosition.clear();
     group.readHeldMessages(heldMessages::add);
     heldMessages.sort(Comparator.comparingLong(held -> held.found().position()));
     for (StoredRecord held : heldMessages) {
@@ -100,7 +109,7 @@ public final class GroupAdoption implements Closeable {
         () -> connected.add(ExcludedGroup.connectToLeader(connector, addresses, groupId)));
     ExcludedGroup group = connected.getFirst();
     try {
-      return new GroupAdoption(group, client);
+      return new GroupAdoption(group, client, connector);
     } catch (IOException | RuntimeException e) {
       group.close();
       throw e;
@@ -141,6 +150,11 @@ public final class GroupAdoption implements Closeable {
       Set<String> committedIds, Set<String> rolledBackIds, HandleListener listener)
       throws IOException {
     checkDecisions(committedIds, rolledBackIds);
+    group.excludeGroup();
+    loadTransactions();
+    checkDecisions(committedIds, rolledBackIds);
+    List<String> createdTopics =
+        AdoptedTopics.createMissing(group, client.newAdminClient(), connector);
     Map<Integer, Long> offsetsByQueueId = group.findBacklogStarts();
     try (Producer producer = client.newProducer()) {
       Sender sender = new Sender(producer, listener);
@@ -155,7 +169,8 @@ public final class GroupAdoption implements Closeable {
       // The group still fires timers.
       sendQueues(offsetsByQueueId, sender);
       sender.awaitSends(0);
-      return new Result(sender.messageCount, sender.timerCount, sender.createdTopics);
+      group.checkUnchanged(/* excludes= */ false);
+      return new Result(sender.messageCount, sender.timerCount, createdTopics);
     }
   }
 
@@ -183,11 +198,10 @@ public final class GroupAdoption implements Closeable {
   }
 
   /** Sends in call order, and stops at the first failure. */
-  private final class Sender {
+  private static final class Sender {
     private final Producer producer;
     private final HandleListener listener;
     private final Deque<PendingSend> pendingSends = new ArrayDeque<>();
-    final List<String> createdTopics = new ArrayList<>();
     long messageCount;
     long timerCount;
 
@@ -198,10 +212,10 @@ public final class GroupAdoption implements Closeable {
 
     void sendRecord(StoredRecord stored) throws IOException {
       TopicMetadata topic = stored.location().topic();
-      if (topicNames.add(topic.name())) {
-        createTopic(topic);
-      }
       ByteBuf record = stored.getRecord();
+      // The topic may have another id here, which would make a consumer skip the retry.
+      Map<String, String> properties = new LinkedHashMap<>(MessageRecord.getProperties(record, 0));
+      properties.remove(OriginTopic.PROPERTY);
       long deliverAtMs =
           stored.found().state() == MessageState.VISIBLE
               ? MessageRecord.NOT_DELAYED
@@ -211,7 +225,7 @@ public final class GroupAdoption implements Closeable {
               .queue(stored.location().queue())
               .key(MessageRecord.getKey(record, 0))
               .tag(MessageRecord.getTag(record, 0))
-              .properties(MessageRecord.getProperties(record, 0))
+              .properties(properties)
               .body(MessageRecord.getBody(record, 0))
               .deliverAt(Instant.ofEpochMilli(deliverAtMs))
               .build();
@@ -219,18 +233,6 @@ public final class GroupAdoption implements Closeable {
       pendingSends.add(
           new PendingSend(
               new StoredMessage(stored.id(), deliverAtMs), producer.sendAsync(message)));
-    }
-
-    private void createTopic(TopicMetadata topic) {
-      AdminClient admin = client.newAdminClient();
-      admin.createTopic(
-          topic.name(),
-          topic.getQueueCount(),
-          TopicSettings.NONE
-              .withRetention(Duration.ofMillis(topic.config().retentionMs()))
-              .withMinRetention(Duration.ofMillis(topic.config().minRetentionMs()))
-              .withTransactionOrder(topic.config().transactionOrder()));
-      createdTopics.add(topic.name());
     }
 
     /** Also consumes the completed sends, so that no send follows a known failure. */

@@ -79,7 +79,7 @@ class GroupAdoptionTest {
       producer.cancelTimer(sendTimer(producer, keys.get(3)));
       producer.send(Message.builder("refunds").key(lateKey).body("refunded").build());
       assertThatThrownBy(() -> prepareAdoption(client, 1))
-          .hasMessageContaining("group 1 is part of its cluster");
+          .hasMessageContaining("the group is part of the cluster");
     }
     promoteWithoutAddedGroup();
 

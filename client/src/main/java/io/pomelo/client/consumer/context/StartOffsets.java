@@ -13,17 +13,13 @@ import org.jspecify.annotations.Nullable;
 public final class StartOffsets {
   private final Map<Integer, NavigableMap<Long, RangeOffset>> rangesByTopicId = new HashMap<>();
 
-  /** Queues are never merged, so each range lies within an earlier one or outside all. */
+  /** Replaces the ranges of each topic in {@code offsets}, which has all of them. */
   public void addOffsets(List<RangeOffset> offsets) {
-    for (RangeOffset added : offsets) {
-      RangeOffset earlier = findRange(added.topicId(), added.hashes().start());
-      NavigableMap<Long, RangeOffset> ranges =
-          rangesByTopicId.computeIfAbsent(added.topicId(), id -> new TreeMap<>());
-      if (earlier != null && added.hashes().end() < earlier.hashes().end()) {
-        HashRange rest = new HashRange(added.hashes().end(), earlier.hashes().end());
-        ranges.putIfAbsent(rest.start(), new RangeOffset(added.topicId(), rest, earlier.offset()));
-      }
-      ranges.put(added.hashes().start(), added);
+    offsets.forEach(range -> rangesByTopicId.remove(range.topicId()));
+    for (RangeOffset range : offsets) {
+      rangesByTopicId
+          .computeIfAbsent(range.topicId(), id -> new TreeMap<>())
+          .put(range.hashes().start(), range);
     }
   }
 

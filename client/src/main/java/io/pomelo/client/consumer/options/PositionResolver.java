@@ -7,6 +7,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Asks the brokers for the offsets that a reader's position stands for. */
 public interface PositionResolver {
-  /** The result omits the queues that {@code position} does not name. */
+  /** The result has all queues of the topics that {@code position} applies to. */
   CompletableFuture<List<RangeOffset>> resolvePosition(Set<String> topics, ReadPosition position);
 }
