@@ -43,6 +43,7 @@ A recreated topic can put a name into any group, which does not know the old que
 | A move | Names, bases, locks, ids and open transactions stay | `ShardMoveTest`, `MovedMessageTest`, `OffsetSequenceTest` |
 | A failover or reconnection | Fences and ancestry are replicated. Served offsets are lost, which repeats messages | `OffsetSequenceTest` (reconnected members) |
 | A reset | An inherited commit needs the same confirmation as any other | `KeyLeaseTest`, `OffsetSequenceTest` |
+| A backlog at each step | No kind of consumer skips a message, and orderly ones keep each key's order | `GrowthLoadTest` |
 | An open transaction, a timer | They enter the key's one queue | `OffsetSequenceTest`, `StoppedBroadcastTest` |
 | A topic's deletion | Every group raises the name's base, and again at a creation unless the name is certainly new | `ShardMoveTest`, `RecreatedTopicTest` |
 | A restore | Later restores extend an imported queue's epochs | `OffsetEpochTableTest` |
@@ -55,7 +56,6 @@ A recreated topic can put a name into any group, which does not know the old que
 2. A pull below a split offset reads only as many offsets as it wants messages, so a narrow child's backlog takes more pulls.
 3. All sends to a broker pass its master, wherever its queues are. A master for each client host among the owners would spread them.
 4. Sealed queues still appear in `LocalTopic`, `WithheldQueues`, `PullService.computeWait` and `SharedFilters`, for as long as a cluster has unconverted ones. `MARK_NEW_CONSUMER` and `CHECK_NEW_CONSUMER` serve only nodes of 0.3.
-   A conversion must give merged queues new ordinals, which `LocalTopic.mayBeReplacement` then starts at offset 0.
 5. `LocalQueue` and `LocalTopic` are no longer local, and should be renamed.
 
 ## Replaced tests

@@ -38,3 +38,8 @@ A reader's `epoch` was unused and carries that request, which a node of 0.3 igno
 | Nodes of 0.3, or sealed queues | The retry topic: such a node would deliver the copy to every group | |
 | A member of 0.3 | The retry topic. A stopped native group may return with that release, so it gets the same | |
 | A stopped stock group | The copy waits in its backlog, unless the topic drops backlog | `RedeliveryTest` |
+
+## What remains
+
+1. A stopped native group with a retry topic still gets its copy there. Its subscription would have to record that its last members were of this release.
+2. A pull that precedes its heartbeat, and a copy across a split or a move, have no test.

@@ -455,3 +455,5 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | `SharedTopicOutageScenarioTest`, three cases, and `FullRoundScenarioTest#outageCountsFromItsFirstFailedRound` | They also stop the controller, without which expiry no longer stops. The assertions are unchanged |
 | `GrowthScenarioTest#moveCompletesWithoutTheControllerOnceItIsPending` | Its consumer group subscribes before the controller stops |
 | `FixedSeedsTest#firstSeedsWithGrowthPassAndReachEveryOperation` | It must now also reach a backup during a move, which 20 seeds can miss. Like the other case, it continues until it has reached every event |
+| `FailureCopyTest#sendBack` | States `originMsgId`, as every stock client does. A node requires it once another test has moved a shard of the shared cluster |
+| `FieldParityTest#transactionWithTwoChecks` | Takes the checks with the counts 1 and 2, and fails on a count above the number of checks. After a move, two nodes can each send a first check |

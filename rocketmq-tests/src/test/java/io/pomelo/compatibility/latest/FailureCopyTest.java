@@ -264,7 +264,14 @@ class FailureCopyTest extends Scenario {
           connection.invokeRequest(
               RequestCode.CONSUMER_SEND_MSG_BACK,
               Map.of(
-                  "group", group, "offset", message.getCommitLogOffset(), "delayLevel", delayLevel),
+                  "group",
+                  group,
+                  "offset",
+                  message.getCommitLogOffset(),
+                  "delayLevel",
+                  delayLevel,
+                  "originMsgId",
+                  message.getMsgId()),
               "");
       assertThat(response.getCode()).as("%s", response.getRemark()).isZero();
     }

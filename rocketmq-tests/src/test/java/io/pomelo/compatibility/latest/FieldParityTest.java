@@ -90,7 +90,11 @@ class FieldParityTest extends Scenario {
 
           @Override
           public LocalTransactionState checkLocalTransaction(MessageExt message) {
-            int count = checkCount.incrementAndGet();
+            // Once any shard has moved, several nodes relay checks, and each counts only its own.
+            int count = Integer.parseInt(message.getProperty("TRANSACTION_CHECK_TIMES"));
+            if (count > checkCount.incrementAndGet()) {
+              fields.add("check count " + count + " is too high");
+            }
             if (count <= 2) {
               recordFields("check" + count, message);
             }
