@@ -44,7 +44,7 @@ A client is *current* if it has confirmed the change or there is none, *moved* i
 | Current | Pull consumer's commit of a stale offset | None. Any other commit ends the stale offsets | Current |
 | Behind or moved | Lite-pull seek below the watermark, with a range query after `resetPosition`, unless it is the third in a row | Served | Current |
 | Behind | A connection's first pull, as a seek or below a confirmed change's watermark | Served | Current |
-| Behind | Pull after a refused commit; a push or lite pull below the watermark | `PULL_OFFSET_MOVED` | Moved |
+| Behind | Pull after a refused commit; below the watermark, a push or lite pull, or one at a queried offset | `PULL_OFFSET_MOVED` | Moved |
 | Behind | Any other pull | Served: it may be a tool's | Behind |
 | Behind | Pull consumer's commit at or above a watermark that has reached `replayEndOffset`, or a synchronous lower one after a confirmation | Stored | Current |
 | Behind or moved | Any other commit | Refused | Same |
@@ -82,7 +82,8 @@ The first design rested on reading. These parts did not survive.
 a seek backward just before a reset let a prefetched message's commit skip the replay, and a consumer that was behind replayed part of a key until it was moved. 50,000 seeds of each workload then passed.
 
 `StockConsumerScenarioTest` runs the production adapter in the simulator, behind an `EmbeddedChannel`, so no service had to give up `RemotingRequest`. Its `StockConsumer` models the three clients on the wire,
-through killed nodes and consumers, native consumers, resets, dead letters, splits and moves, and at format version 3.
+through killed nodes and consumers, native consumers, resets, dead letters, splits and moves, and at format version 3. One of its first 450 runs failed: a dead letter between
+`DefaultMQPullConsumer`'s query and its pull raised the watermark, and the pull replayed part of a key. That pull is now moved.
 
 ## Cost
 
@@ -92,6 +93,7 @@ Below format version 4, a reset through the consumer's own node now prevails ove
 ## Remaining work
 
 - The stale offsets and the count of repeated seeks come from the connection. If a lite-pull consumer seeks backward, reconnects and is reset before its next report, a prefetched message's commit counts until the next one replaces it.
+- A running `DefaultMQPullConsumer` that a change has passed is served below the watermark until its next commit is refused, because it looks like a tool that reads history. That replay can end before a key's later messages.
 - Two changes within one report interval join their stale offsets. A pull consumer's commits are then ignored until its replay has passed them all.
 - `ClientOffsets` still holds starts, moves of broadcast consumers and of earlier epochs, and the mark of a refused commit. The pause of a replay keeps its 20 s limit.
 - The [VIP channel](bugs/outside-remoting-vip-channel-fails.md) needs an identity for its second connection.

@@ -42,7 +42,11 @@ public record ResolvePullRequest(
     /** A lite pull follows a range query, and does not continue the previous response. */
     SEEK,
     /** Like {@link #SEEK}, by an application that retries a failed message in a loop. */
-    REPEATED_SEEK
+    REPEATED_SEEK,
+    /**
+     * The offset is that of an offset query, but the application may have chosen it for a replay.
+     */
+    QUERY
   }
 
   /**

@@ -76,6 +76,20 @@ class PullConsumerSeekTest extends Scenario {
     assertThat(pullBodies(1)).containsExactly("paid");
   }
 
+  @Test
+  void deadLetterBetweenAQueryAndItsPullMovesThePullConsumer() throws Exception {
+    startConsumer();
+    // The second query follows the subscription's creation.
+    invokeOnQueue(RequestCode.QUERY_CONSUMER_OFFSET, Map.of());
+    client.newAdminClient().getDeadLetters().addDeadLetter(group, failingMessageId);
+
+    RemotingCommand response =
+        invokeOnQueue(RequestCode.PULL_MESSAGE, Map.of("queueOffset", 0, "maxMsgNums", 32));
+
+    assertThat(response.getCode()).isEqualTo(ResponseCode.PULL_OFFSET_MOVED);
+    assertThat(response.getExtFields()).containsEntry("nextBeginOffset", "1");
+  }
+
   /** Each message has a key of its own. */
   private Message createMessageInFirstQueue(String body) {
     String key =

@@ -134,7 +134,10 @@ final class PullResolver {
         isContinuation
             || (pull.isLitePull() && offset == position.queriedOffset)
             || (state instanceof Reset reset && offset == reset.offset());
-    return isFromResponse && !followsRangeQuery ? OffsetSource.RESPONSE : OffsetSource.UNKNOWN;
+    if (isFromResponse && !followsRangeQuery) {
+      return OffsetSource.RESPONSE;
+    }
+    return offset == position.queriedOffset ? OffsetSource.QUERY : OffsetSource.UNKNOWN;
   }
 
   /**

@@ -3,7 +3,6 @@ package io.pomelo.simulation.stock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.Connection;
@@ -25,7 +24,7 @@ final class RemotingChannel implements Connection.Listener {
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-  record Response(int code, Map<String, String> fields, byte[] body) {
+  record Response(int code, Map<String, String> fields, ByteBuf body) {
     long getLong(String name) {
       return Long.parseLong(fields.get(name));
     }
@@ -87,7 +86,7 @@ final class RemotingChannel implements Connection.Listener {
       if (header.isResponse()) {
         handlersByOpaque
             .remove(header.opaque())
-            .accept(new Response(header.code(), header.fields(), ByteBufUtil.getBytes(frame)));
+            .accept(new Response(header.code(), header.fields(), Unpooled.copiedBuffer(frame)));
       } else if (!header.isOneWay()) {
         sendFrame(
             ResponseCode.SUCCESS, header.opaque(), RemotingHeader.RESPONSE_FLAG, Map.of(), "");
@@ -101,6 +100,7 @@ final class RemotingChannel implements Connection.Listener {
     List<Consumer<Response>> handlers = List.copyOf(handlersByOpaque.values());
     handlersByOpaque.clear();
     handlers.forEach(
-        handler -> handler.accept(new Response(CONNECTION_CLOSED, Map.of(), new byte[0])));
+        handler ->
+            handler.accept(new Response(CONNECTION_CLOSED, Map.of(), Unpooled.EMPTY_BUFFER)));
   }
 }

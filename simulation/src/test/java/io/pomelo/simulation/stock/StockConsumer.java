@@ -3,7 +3,6 @@ package io.pomelo.simulation.stock;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.connector.cluster.BrokerNames;
 import io.pomelo.protocol.consumer.ResolvePullRequest.ConsumerKind;
@@ -253,7 +252,7 @@ public final class StockConsumer {
         "pulls %d in queue %d: code %d, next %d"
             .formatted(queue.pullOffset, queue.id, response.code(), nextOffset));
     queue.pullOffset = nextOffset;
-    for (ByteBuf body = Unpooled.wrappedBuffer(response.body()); body.isReadable(); ) {
+    for (ByteBuf body = response.body(); body.isReadable(); ) {
       ByteBuf message = body.readSlice(body.getInt(body.readerIndex()));
       queue.buffer.add(
           new Delivery(

@@ -117,7 +117,9 @@ record QueuePosition(
     // A client that commits nothing, such as a tool, may read at any offset. A replay that the
     // application has not requested would end at the move, before its keys' later messages.
     boolean isUnrequestedReplay =
-        pull.kind() != ConsumerKind.PULL && !isSeek(pull) && pull.offset() < progress.watermark();
+        (pull.kind() != ConsumerKind.PULL || pull.history().offsetSource() == OffsetSource.QUERY)
+            && !isSeek(pull)
+            && pull.offset() < progress.watermark();
     if (!isKnown && !pull.history().isRefused() && !isUnrequestedReplay) {
       return servePull(pull, resumes);
     }
@@ -200,7 +202,7 @@ record QueuePosition(
     return pull.kind() == ConsumerKind.LITE_PULL
         && switch (pull.history().offsetSource()) {
           case FIRST_SEEK, SEEK, REPEATED_SEEK -> true;
-          case UNKNOWN, RESPONSE, APPLICATION -> false;
+          case UNKNOWN, RESPONSE, APPLICATION, QUERY -> false;
         };
   }
 
