@@ -93,7 +93,7 @@ Below format version 4, a reset through the consumer's own node now prevails ove
 ## Remaining work
 
 - The stale offsets and the count of repeated seeks come from the connection. If a lite-pull consumer seeks backward, reconnects and is reset before its next report, a prefetched message's commit counts until the next one replaces it.
-- A running `DefaultMQPullConsumer` that a change has passed is served below the watermark until its next commit is refused, because it looks like a tool that reads history. That replay can end before a key's later messages.
+- A running `DefaultMQPullConsumer` that a change has passed is served below the watermark until its next commit is refused, because it looks like a tool that reads history. It can thus get a dead letter again for one report interval. By reading, it can also replay part of a key, if it is still omitting ranges after an earlier move.
 - Two changes within one report interval join their stale offsets. A pull consumer's commits are then ignored until its replay has passed them all.
 - `ClientOffsets` still holds starts, moves of broadcast consumers and of earlier epochs, and the mark of a refused commit. The pause of a replay keeps its 20 s limit.
 - The [VIP channel](bugs/outside-remoting-vip-channel-fails.md) needs an identity for its second connection.
