@@ -68,7 +68,7 @@ public final class GivenUpQueues {
      */
     public boolean belongsTo(HashRange range, long keyHash) {
       long routingHash = KeyHash.getRoutingHash(keyHash);
-      return keyHash != KeyHash.NO_KEY && hashRange.contains(routingHash)
+      return (keyHash != KeyHash.NO_KEY && hashRange.contains(routingHash))
           ? range.contains(routingHash)
           : !isAncestor;
     }

@@ -61,6 +61,6 @@ class AdoptGroupCommandTest {
   }
 
   private static CommandResult runLine(String line) {
-    return runCommand((line + " --output json").split(" ", -1));
+    return runCommand((Object[]) (line + " --output json").split(" ", -1));
   }
 }
