@@ -50,6 +50,19 @@ moved or was merged, and after a split it would wait for the first child only. T
 ## What failed
 
 - Children of equal width share one range, so a split for three groups left a range that spanned two. Seeds 0 and 11 of `GatherTest` found it.
+- A Remoting consumer [replayed part of the merged history](bugs/remoting-pull-passes-merge.md).
+
+## Under load
+
+```sh
+experiments/independent-check/upgrade_sealed.py OLD_CHECKOUT 1 230 7600 local/sealed-1 --new-member       # seed, seconds, base port, new directory
+experiments/independent-check/upgrade_sealed.py OLD_CHECKOUT 2 220 7600 local/sealed-2 --stock-consumer
+```
+
+Release 0.3.0 seals 128 queues by two splits and a second group, and its nodes are upgraded in turn. One group is killed as the gather begins, and the other as the merge does. A split and the removal
+of a group follow. Its producer and five consumer groups run throughout, one of them with a backlog from the oldest generation, under the rules of [independent-check.md](independent-check.md).
+
+RESULTS
 
 ## Fixtures
 
@@ -63,4 +76,4 @@ moved or was merged, and after a split it would wait for the first child only. T
 1. A reader of 0.3.0 has no membership, so nothing keeps it out of a successor. If it is still in a sealed queue, it can see a key out of order.
 2. The child of a sealed queue takes the topic's highest index and ordinal, which a split after the merge uses again. A reader or broadcast consumer that stores an offset
    for that child, and stays stopped until after such a split, would apply it to the new queue. This is from reading.
-3. No RocketMQ client has run through a conversion, and the simulator has no seeds that start from sealed data.
+3. No gRPC client and no RocketMQ producer has run through a conversion. Only `MergeScenarioTest` has sealed queues in the simulator.

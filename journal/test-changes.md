@@ -457,3 +457,5 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | `FixedSeedsTest#firstSeedsWithGrowthPassAndReachEveryOperation` | It must now also reach a backup during a move, which 20 seeds can miss. Like the other case, it continues until it has reached every event |
 | `FailureCopyTest#sendBack` | States `originMsgId`, as every stock client does. A node requires it once another test has moved a shard of the shared cluster |
 | `FieldParityTest#transactionWithTwoChecks` | Takes the checks with the counts 1 and 2, and fails on a count above the number of checks. After a move, two nodes can each send a first check |
+| `GroupHistory` of the simulator | A record may get a second offset if its first queue belonged to a topic with sealed queues, which only `MergeScenarioTest` has |
+| `SealedQueuesDataTest` | Its checks moved to `SealedFixture`. The wait for the conversion has the timeout of the other waits, 1 minute instead of 15 s |

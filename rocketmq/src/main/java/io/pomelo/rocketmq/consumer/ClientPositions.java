@@ -43,6 +43,12 @@ final class ClientPositions {
     boolean hasQueried;
     boolean isPushConsumer;
 
+    /** Whether the topic had sealed queues at a pull; see {@link MergedOffsets}. */
+    boolean mayPassMerge;
+
+    /** The last offset whose response was discarded because it may have passed a merge. */
+    long repeatedOffset = -1;
+
     /** The queue's end in the last response to a lite pull. */
     long endOffset = -1;
 

@@ -49,6 +49,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   private final int maxBytes;
   private final long arrivalNanos;
   private long deadlineNanos;
+  private long firstOffset;
   private long offset;
   private long stopOffset = Long.MAX_VALUE;
   private long deliveredEndOffset = -1;
@@ -86,6 +87,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
     subscriptionVersion = request.getLong("subVersion", 0);
     this.offsetBase = offsetBase;
     this.offset = offset;
+    firstOffset = offset;
     maxCount = Math.clamp(request.getLong("maxMsgNums"), 1, MAX_EXAMINED_COUNT);
     int requestedBytes = request.getInt("maxMsgBytes", 0);
     maxBytes =
@@ -153,6 +155,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   /** Makes the client continue at {@code nextOffset} after {@code delay}, without a message. */
   void deferTo(long nextOffset, Duration delay) {
     offset = nextOffset;
+    firstOffset = nextOffset;
     deferral = delay;
   }
 
@@ -224,6 +227,18 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   /** Starts at {@code maxOffset} if the requested offset is higher. */
   void rewindTo(long maxOffset) {
     offset = Math.min(offset, maxOffset);
+    firstOffset = offset;
+  }
+
+  /** Returns the offset at which the pull began to take messages. */
+  long getFirstOffset() {
+    return firstOffset;
+  }
+
+  /** Undoes {@link #takeMessages}, so that an empty response keeps the client's offset. */
+  void discardMessages() {
+    offset = firstOffset;
+    deliveredEndOffset = -1;
   }
 
   /** Returns whether the client reads the whole queue, as push and lite-pull consumers do. */

@@ -78,6 +78,7 @@ final class PullService {
   private final PullFilters filters;
   private final FilterEvaluator evaluator;
   private final PullResolver resolver;
+  private final MergedOffsets mergedOffsets;
   private final BroadcastStarts broadcastStarts;
   private final ConcurrencyLimit uncachedReads = new ConcurrencyLimit(MAX_CONCURRENT_READS);
   private final ConcurrencyLimit conditionReads =
@@ -107,6 +108,7 @@ final class PullService {
     filters = new PullFilters(gateway, sessions, copies);
     evaluator = new FilterEvaluator(gateway.getRuntime());
     resolver = new PullResolver(gateway, sessions, offsets.getTracker());
+    mergedOffsets = new MergedOffsets(gateway, offsets.getTracker());
     maxPullCount = cacheBytes / CACHE_BYTES_PER_PULL;
     cacheBudget = new PullCache.Budget(cacheBytes);
   }
@@ -221,6 +223,7 @@ final class PullService {
     if (!pull.isFromPushConsumer()) {
       pull.getSession().recordPullKind(pull.getGroup(), pull.isLitePull());
     }
+    mergedOffsets.recordArrival(pull);
     PullResolver.Arrival arrival = resolver.recordArrival(pull, origin);
     offsets.getTracker().recordPull(pull, origin, hasCommit ? commitOffset : -1);
     if (movesClient) {
@@ -531,6 +534,29 @@ final class PullService {
   }
 
   private void sendMessages(Pull pull, List<byte[]> messages, long minOffset, long maxOffset) {
+    CompletableFuture<Boolean> check = mergedOffsets.checkResponse(pull, messages.size());
+    if (check == null) {
+      sendCheckedMessages(pull, messages, minOffset, maxOffset);
+      return;
+    }
+    var _ =
+        check.whenComplete(
+            (isValid, failure) -> {
+              if (failure == null && isValid) {
+                sendCheckedMessages(pull, messages, minOffset, maxOffset);
+              } else {
+                pull.discardMessages();
+                gateway
+                    .getRuntime()
+                    .schedule(
+                        failure == null ? Duration.ZERO : RETRY_DELAY,
+                        () -> redirectToMaster(pull));
+              }
+            });
+  }
+
+  private void sendCheckedMessages(
+      Pull pull, List<byte[]> messages, long minOffset, long maxOffset) {
     if (pull.isLitePull()) {
       offsets.getTracker().getPosition(pull).endOffset = maxOffset;
     }

@@ -159,6 +159,12 @@ final class BrokerAudit {
     if (broker.getQueues().getIndexStore().getLayout(queueId).filter() != null) {
       history.recordSplitQueue(queueId);
     }
+    TopicMetadata topic = broker.getQueues().findTopic(queueId);
+    if (topic != null && !topic.sealedRanges().isEmpty()) {
+      topic
+          .listQueues(machine.getConfig().groupId())
+          .forEach(queue -> history.recordMergingQueue(queue.queueId()));
+    }
     history.checkIndexEntries(machine, queueId, entries);
     long limit = getApplyLimit(replica.getStatus());
     // A flipped bit can shorten the log below the checkpoint. The replica then serves no reads.

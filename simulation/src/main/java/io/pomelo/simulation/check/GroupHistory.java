@@ -31,6 +31,7 @@ final class GroupHistory {
   private final Map<Long, Slot> slotsByPosition = new HashMap<>();
 
   private final Set<Integer> splitQueueIds = new HashSet<>();
+  private final Set<Integer> mergingQueueIds = new HashSet<>();
 
   /** Includes those of stopped brokers, which may have served a repair. */
   private final List<QueueTable> queueTables = new ArrayList<>();
@@ -94,6 +95,11 @@ final class GroupHistory {
     splitQueueIds.add(queueId);
   }
 
+  /** Records a queue of a topic with sealed queues, whose merge gives each record a new slot. */
+  void recordMergingQueue(int queueId) {
+    mergingQueueIds.add(queueId);
+  }
+
   void checkIndexEntries(Machine machine, int queueId, IndexEntries entries) {
     for (int index = 0; index < entries.getCount(); index++) {
       Slot slot = new Slot(queueId, entries.getFirstOffset() + index);
@@ -122,7 +128,10 @@ final class GroupHistory {
           slot.offset() == expectedSlot.offset()
               && (splitQueueIds.contains(queueId)
                   || splitQueueIds.contains(expectedSlot.queueId()));
-      if (!entry.equals(expectedEntry) || !(slot.equals(expectedSlot) || isShared)) {
+      boolean isMerged =
+          slot.offset() != expectedSlot.offset()
+              && mergingQueueIds.contains(expectedSlot.queueId());
+      if (!entry.equals(expectedEntry) || !(slot.equals(expectedSlot) || isShared || isMerged)) {
         kernel.failRun(
             "I2: "
                 + machine
