@@ -62,7 +62,13 @@ experiments/independent-check/upgrade_sealed.py OLD_CHECKOUT 2 220 7600 local/se
 Release 0.3.0 seals 128 queues by two splits and a second group, and its nodes are upgraded in turn. One group is killed as the gather begins, and the other as the merge does. A split and the removal
 of a group follow. Its producer and five consumer groups run throughout, one of them with a backlog from the oldest generation, under the rules of [independent-check.md](independent-check.md).
 
-RESULTS
+| Run, on 4 cores | Acknowledged sends | Violations |
+|---|---|---|
+| Seed 1, with a member of this release | 140,297 | None |
+| Seed 2, with an orderly Remoting consumer | 120,973 | 137 of key order, all of that consumer |
+| The same after the fix | 123,174 | 5 late timers. They had been gathered into the group that was down, while the checker excused only outages of the group in their id. With that corrected, none |
+
+A swapped pair and a deleted delivery in the last history were both reported.
 
 ## Fixtures
 

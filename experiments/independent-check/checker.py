@@ -133,6 +133,9 @@ class History:
         message_id = send.detail if send.is_native() and send.outcome == "acknowledged" else self.native_ids.get(send.number)
         return message_id and message_id.split("-")[1]
 
+    def get_firing_group(self, send):
+        return self.get_broker_group(send)
+
     def list_majority_clock_offsets(self):
         """Returns, by broker group, the most by which two of its three clocks were ahead of the clients' clock."""
         offsets = defaultdict(list)
@@ -357,7 +360,7 @@ def measure_lateness(history, consumer_group):
         if send := history.sends.get(delivery.number):
             start_time = max(send.due_time, history.get_release_time(send))
             for group, start, end in outages:
-                if group in (None, history.get_broker_group(send)) and start < start_time + MAX_LATENESS_US:
+                if group in (None, history.get_firing_group(send)) and start < start_time + MAX_LATENESS_US:
                     start_time = max(start_time, end)
             yield delivery.time - start_time, delivery
 

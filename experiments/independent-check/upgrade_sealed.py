@@ -114,12 +114,17 @@ class MergedHistory(checker.History):
 
     def __init__(self, directory):
         super().__init__(directory)
+        self.firing_groups = {delivery.number: delivery.message_id.split("-")[1] for delivery in reversed(self.deliveries["timing"])}
         stored = {delivery.number: delivery for delivery in self.deliveries["replay"]}
         for group in self.deliveries.keys() - {"replay", "dead"}:
             for index, delivery in enumerate(self.deliveries[group]):
                 final = stored.get(delivery.number, delivery)
                 message_id = delivery.message_id if group == STOCK_GROUP else final.message_id
                 self.deliveries[group][index] = delivery._replace(message_id=message_id, queue=final.queue, offset=final.offset)
+
+    def get_firing_group(self, send):
+        """A gathered timer waits for an outage of its new group, which the id that a client of 0.3.0 sees names."""
+        return self.firing_groups[send.number]
 
 
 def check_history(history_directory):
