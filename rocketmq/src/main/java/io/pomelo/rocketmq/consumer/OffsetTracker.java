@@ -329,6 +329,9 @@ final class OffsetTracker {
       position.nextOffset = pull.getOffset();
       position.cursor.recordResponse(gateway.getMonotonicNanos());
       if (position.served != null && position.requestedNanos.orElse(0) == pull.getArrivalNanos()) {
+        // A split since the pull's arrival has narrowed the keys of its response.
+        position.served.recordPull(
+            pull.getQueue().metadata().hashRange(), position.requestedOffset);
         position.served.recordResponse(pull.getOffset(), pull.getDeliveredEndOffset());
       }
     }
