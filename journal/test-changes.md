@@ -453,7 +453,7 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | `SuspensionTest`, `RequestFuzzTest` | Brokers no longer serve `SUSPEND_ASSIGNMENTS` and `RESET_QUEUE`. The test logs the command as a leader of 0.3.0 does, with the same assertions, and the fuzzer's script has the requests of operations instead of `RESET_QUEUE` |
 | `PartialSubscriptionScenarioTest` | Its cases run unchanged at format versions 3 and 4 (`PartialSubscriptionCases`), except six that create a subscription without the controller or require that one group's outage stops expiry. Those run unchanged at version 3 (`LegacySubscriptionScenarioTest`). At version 4, `#startInAGroupThatHasMissedTheCreationFailsAndLaterKeepsTheOrder`, `#isolatedGroupNeitherExpiresNorSkipsNorReplays`, `#expiryResumesWhenEitherTheControllerOrTheOtherGroupReturns` and the simulator's `SubscriptionWorkload` replace them |
 | `SharedTopicOutageScenarioTest`, three cases, and `FullRoundScenarioTest#outageCountsFromItsFirstFailedRound` | They also stop the controller, without which expiry no longer stops. The assertions are unchanged |
-| `GrowthScenarioTest#moveCompletesWithoutTheControllerOnceItIsPending` | Its consumer group subscribes before the controller stops |
+| `GrowthScenarioTest#moveCompletesWithoutTheControllerOnceItIsPending`, `NodeOperationsTest#rollingRestartAndControllerOutageFailNoSend` | The consumer group subscribes before the controller stops |
 | `FixedSeedsTest#firstSeedsWithGrowthPassAndReachEveryOperation` | It must now also reach a backup during a move, which 20 seeds can miss. Like the other case, it continues until it has reached every event |
 | `FailureCopyTest#sendBack` | States `originMsgId`, as every stock client does. A node requires it once another test has moved a shard of the shared cluster |
 | `FieldParityTest#transactionWithTwoChecks` | Takes the checks with the counts 1 and 2, and fails on a count above the number of checks. After a move, two nodes can each send a first check |

@@ -67,6 +67,10 @@ class NodeOperationsTest {
     try (BrokerDriver driver = new PomeloDriver(cluster.getServers());
         BenchRun run = TestClusters.startMixedLoad(driver, directory)) {
       createTopic("payments");
+      try (PomeloClient client = createClient()) {
+        // Only an existing subscription works without the controller.
+        client.newConsumer("stock").topics("payments").start(_ -> {}).close();
+      }
       for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
         cluster.stopNode(nodeId);
         cluster.startNode(nodeId);
