@@ -437,6 +437,11 @@ public final class Broker implements StateMachine, RequestHandler {
   }
 
   @Override
+  public boolean isWaitingForCorruptRecord() {
+    return timers.isWaitingForCorruptRecord();
+  }
+
+  @Override
   public void onSnapshotRead() {
     compaction.postponeDeletions();
   }

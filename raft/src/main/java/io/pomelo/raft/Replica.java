@@ -462,7 +462,9 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       leader.recordAppliedPosition(getAppliedPosition());
     }
     announceLeadership();
-    repairer.poll(getAppliedPosition());
+    repairer.poll(
+        getAppliedPosition(),
+        repairer.isRecovered() && generation.machine().isWaitingForCorruptRecord());
     if (repairer.isRecovered()) {
       generation.machine().poll();
       scrubber.poll();

@@ -42,6 +42,7 @@ final class CheckedMachine implements StateMachine {
   private boolean isLeader;
   private boolean isClosed;
   private boolean isNearDiskBudget;
+  private boolean hasCorruptRecord;
   private List<String> emptyFileNames = List.of();
 
   /** {@code history} is shared by all replicas, and survives their restarts. */
@@ -82,6 +83,16 @@ final class CheckedMachine implements StateMachine {
     return new DiskStatus(Long.MAX_VALUE, isNearDiskBudget, false, false, Long.MAX_VALUE);
   }
 
+  /** Blocks apply until another machine replaces this one. */
+  void corruptRecord() {
+    hasCorruptRecord = true;
+  }
+
+  @Override
+  public boolean isWaitingForCorruptRecord() {
+    return hasCorruptRecord;
+  }
+
   int getAppliedCount() {
     return appliedCount;
   }
@@ -89,7 +100,7 @@ final class CheckedMachine implements StateMachine {
   @Override
   public boolean apply(int commandType, ByteBuf body, long position, long timestampMs) {
     assertThat(isClosed).isFalse();
-    if (environment.random().nextInt(20) == 0) {
+    if (hasCorruptRecord || environment.random().nextInt(20) == 0) {
       return false;
     }
     AppliedCommand command =

@@ -57,6 +57,23 @@ class DiskFaultTest extends ThreeNodeTestBase {
   }
 
   @Test
+  void leaderThatWaitsForACorruptRecordIsReplacedAndRebuilt() {
+    CheckedMachine blockedMachine = leader.getReplica().getStateMachine();
+    blockedMachine.corruptRecord();
+    fixture.awaitOtherLeader(leader, 2000);
+    // Without load, the new leader keeps the log that the replica needs.
+    fixture.setLoadEnabled(false);
+
+    group.runUntil(
+        "a snapshot replaces the blocked state machine",
+        15_000,
+        () -> !leader.getReplica().getStateMachine().equals(blockedMachine));
+
+    fixture.setLoadEnabled(true);
+    fixture.assertConvergence();
+  }
+
+  @Test
   void leaderWithFullDiskIsReplaced() {
     fillDisk(leader);
     fixture.awaitOtherLeader(leader, 2000);

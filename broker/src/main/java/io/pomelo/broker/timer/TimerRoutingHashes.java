@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.schedule.ScheduleStore;
@@ -32,6 +33,7 @@ final class TimerRoutingHashes {
   private final ScheduleStore store;
   private final Map<Long, Long> keyHashesByPosition = new HashMap<>();
   private boolean isReading;
+  private boolean isRecordCorrupt;
   private long nextReadMs = Long.MIN_VALUE;
   private long selectedBytes;
 
@@ -71,7 +73,13 @@ final class TimerRoutingHashes {
         : Objects.requireNonNull(keyHashesByPosition.get(position));
   }
 
+  /** Returns whether the last read for the waiting fire command has found a corrupt record. */
+  boolean isRecordCorrupt() {
+    return isRecordCorrupt;
+  }
+
   void clearHashes() {
+    isRecordCorrupt = false;
     keyHashesByPosition.clear();
   }
 
@@ -99,6 +107,7 @@ final class TimerRoutingHashes {
         new ReadCallback() {
           @Override
           public void onRead(ByteBuf records) {
+            isRecordCorrupt = false;
             isReading = false;
             for (int index = 0; index < missingTimers.getCount(); index++) {
               keyHashesByPosition.put(
@@ -112,6 +121,7 @@ final class TimerRoutingHashes {
 
           @Override
           public void onFailure(IOException failure) {
+            isRecordCorrupt = failure instanceof CorruptionException;
             isReading = false;
             nextReadMs = context.clock().getMonotonicMs() + RETRY_INTERVAL_MS;
             LOGGER.warn("Timers wait for an unreadable record: {}", failure.getMessage());

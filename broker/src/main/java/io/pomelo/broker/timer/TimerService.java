@@ -293,6 +293,10 @@ public final class TimerService implements BrokerComponent {
     store.close();
   }
 
+  public boolean isWaitingForCorruptRecord() {
+    return routingHashes.isRecordCorrupt();
+  }
+
   private boolean applyFire(Command command) {
     FireCommand fire = FireCommand.decode(command.body().duplicate());
     long pendingCount = store.getPendingCount();

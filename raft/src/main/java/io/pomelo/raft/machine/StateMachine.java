@@ -56,6 +56,14 @@ public interface StateMachine {
   default void onSnapshotRead() {}
 
   /**
+   * Returns whether apply waits for a corrupt record of an earlier command. Its repair may need a
+   * checkpoint, which needs apply to continue, so a follower that keeps waiting fetches a snapshot.
+   */
+  default boolean isWaitingForCorruptRecord() {
+    return false;
+  }
+
+  /**
    * Returns whether a checkpoint will free disk space or complete a repair, even without new
    * commands.
    */

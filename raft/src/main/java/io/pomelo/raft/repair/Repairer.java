@@ -42,6 +42,9 @@ public final class Repairer {
   /** Longer than a repair normally takes. */
   private static final long APPLY_STALL_MS = 300;
 
+  /** How long a follower's apply waits for the repair of a record before it needs a snapshot. */
+  private static final long RECORD_REPAIR_TIMEOUT_MS = 10_000;
+
   private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
@@ -57,6 +60,7 @@ public final class Repairer {
   private boolean isRecovered;
   private long appliedPosition;
   private long applyProgressTimeMs;
+  private long recordWaitStartMs;
   private long nextLogTimeMs;
   private long nextFailureLogTimeMs;
   private long nextReleaseTimeMs;
@@ -131,7 +135,7 @@ public final class Repairer {
     }
   }
 
-  public void poll(long newAppliedPosition) {
+  public void poll(long newAppliedPosition, boolean isWaitingForCorruptRecord) {
     if (newAppliedPosition != appliedPosition
         || newAppliedPosition >= positions.getDurableCommitPosition()) {
       appliedPosition = newAppliedPosition;
@@ -140,7 +144,12 @@ public final class Repairer {
     if (attempt != null) {
       advanceAttempt(attempt);
     }
-    boolean isBlocked = false;
+    if (!isWaitingForCorruptRecord || group.isLocalLeader()) {
+      recordWaitStartMs = context.getTimeMs();
+    } else {
+      rebuildIfRecordRepairTimedOut();
+    }
+    boolean isBlocked = isWaitingForCorruptRecord;
     for (int i = 0; i < stores.size(); i++) {
       RepairableStore store = stores.get(i);
       isBlocked |= !store.getDamageQueue().isEmpty() && isApplyBlockedBy(store);
@@ -150,6 +159,19 @@ public final class Repairer {
       }
     }
     health.setBlockedByDamage(isBlocked);
+  }
+
+  private void rebuildIfRecordRepairTimedOut() {
+    if (context.getTimeMs() - recordWaitStartMs >= RECORD_REPAIR_TIMEOUT_MS
+        && group.hasRecentLeaderContact()
+        && !persistentState.isRebuilding()) {
+      LOGGER.warn(
+          RecoveryEvent.DAMAGED_STATE_REBUILT.getMarker(),
+          "{} needs a snapshot, because apply has waited {} ms for a corrupt record",
+          context.name(),
+          RECORD_REPAIR_TIMEOUT_MS);
+      persistentState.beginRebuild(log);
+    }
   }
 
   private boolean isApplyBlockedBy(RepairableStore store) {

@@ -13,6 +13,7 @@ import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.IndexPart;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.index.RemoteIndex;
+import io.pomelo.storage.log.LogRangeException;
 import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
 import java.util.HashMap;
@@ -212,7 +213,12 @@ final class BrokerAudit {
     public void onFailure(IOException failure) {
       isReading = false;
       nextOffsetsByQueueId.put(queueId, offset + READ_ENTRY_COUNT);
+      ReplicaStatus status = replica.getStatus();
+      // A replica that awaits a snapshot has dropped its log, and serves no reads.
+      boolean isLogDropped =
+          failure instanceof LogRangeException && status.startPosition() > status.appliedPosition();
       if (!machine.isInjectedFailure(failure)
+          && !isLogDropped
           && !(failure instanceof RemoteIndex.UnavailableException)) {
         kernel.failRun(
             "I3: "
