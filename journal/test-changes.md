@@ -460,3 +460,4 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | `GroupHistory` of the simulator | A record may get a second offset if its first queue belonged to a topic with sealed queues, which only `MergeScenarioTest` has |
 | `SealedQueuesDataTest` | Its checks moved to `SealedFixture`. The wait for the conversion has the timeout of the other waits, 1 minute instead of 15 s |
 | `checker.py` of the independent check | In `upgrade_sealed.py` only, an outage excuses a late timer if it is of the group that fired the timer, instead of the one that issued its id. Offsets and ids of old clients are those of a final replay |
+| `BrokerAudit` | A read that needs the log may fail on a replica whose log starts after its applied position. That replica awaits a snapshot, and serves no reads |

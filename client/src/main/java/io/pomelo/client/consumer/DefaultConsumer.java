@@ -274,7 +274,10 @@ final class DefaultConsumer implements Consumer {
 
   private void checkStart() {
     Collection<MessageSource> sources = sourceSet.listSources();
-    long startedCount = sources.stream().filter(MessageSource::hasStarted).count();
+    long startedCount =
+        sources.stream().anyMatch(MessageSource::hasSubscribed)
+            ? sources.stream().filter(MessageSource::hasStarted).count()
+            : 0;
     if (startedCount == 0) {
       joinSpreadEnd.setAfter(JOIN_SPREAD);
     }

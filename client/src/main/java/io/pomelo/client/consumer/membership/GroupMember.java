@@ -66,6 +66,7 @@ public final class GroupMember implements MessageSource, NodeListener {
   private State state = State.RUNNING;
   private boolean requestInFlight;
   private boolean started;
+  private boolean hasSubscribed;
 
   /** Whether the last update needed a newer layout. */
   private boolean awaitsLayout;
@@ -117,6 +118,11 @@ public final class GroupMember implements MessageSource, NodeListener {
   @Override
   public boolean hasStarted() {
     return started;
+  }
+
+  @Override
+  public boolean hasSubscribed() {
+    return hasSubscribed;
   }
 
   @Override
@@ -255,7 +261,18 @@ public final class GroupMember implements MessageSource, NodeListener {
         update -> {
           joinedVersion = sentVersion;
           applyUpdate(update, sentAtNanos);
+          hasSubscribed =
+              hasSubscribed
+                  || (joinedVersion == newQueuesVersion && !awaitsLayout && hasApplicationQueues());
         });
+  }
+
+  private boolean hasApplicationQueues() {
+    return topics.listTopics().stream()
+        .anyMatch(
+            topic ->
+                !topic.isRetryTopic()
+                    && !topic.metadata().listRanges(queues.getGroupId()).isEmpty());
   }
 
   private void sendRequest(

@@ -14,6 +14,14 @@ public interface MessageSource {
   /** Returns whether the start position in this broker group has been determined. */
   boolean hasStarted();
 
+  /**
+   * Returns whether the start has covered queues of an application topic. A join creates no
+   * subscription to it in a group that has none, such as the target of a pending move.
+   */
+  default boolean hasSubscribed() {
+    return hasStarted();
+  }
+
   TopicSet getTopics();
 
   OwnedQueues getQueues();
