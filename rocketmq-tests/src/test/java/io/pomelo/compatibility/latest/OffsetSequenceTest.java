@@ -903,6 +903,33 @@ class OffsetSequenceTest extends Scenario {
     }
   }
 
+  /** The copied history of a split queue begins at its own first message. */
+  @Test
+  void newGroupReadsAllOfAShortSplitQueueThatHasMoved() throws Exception {
+    AdminClient admin = openNativeClient().newAdminClient();
+    String movedTopic = createName("moved");
+    RawClient home = createOneQueueTopic(admin, movedTopic);
+    // Broker group 0 has the lower hashes, which queue 0 keeps.
+    int movedNumber = 1 - admin.describeTopic(movedTopic).listGroupIds().getFirst();
+    Producer nativeProducer = addResource(openNativeClient().newProducer());
+    for (int sixteenth : movedNumber == 1 ? List.of(0, 15) : List.of(15, 0)) {
+      nativeProducer.send(
+          Message.builder(movedTopic).key(createKey(sixteenth)).body("body").build());
+    }
+    admin.getGrowth().raiseQueueCount(movedTopic, TestCluster.GROUP_COUNT);
+    Map<String, ?> queue =
+        Map.of("consumerGroup", group, "topic", movedTopic, "queueId", movedNumber);
+    awaitAssertion(
+        () ->
+            assertThat(home.invokeRequest(RequestCode.GET_MIN_OFFSET, queue, "").getExtFields())
+                .containsEntry("offset", "1"));
+
+    assertThat(
+            assertSuccess(home.invokeRequest(RequestCode.QUERY_CONSUMER_OFFSET, queue, ""))
+                .getExtFields())
+        .containsEntry("offset", "1");
+  }
+
   @Test
   void offsetIdsAndRecallHandlesSurviveAMove() throws Exception {
     AdminClient admin = openNativeClient().newAdminClient();

@@ -43,8 +43,12 @@ final class FirstOffsets {
 
   CompletableFuture<Start> findStart(Origin query, GetOffsetsResponse state) {
     QueueDescription offsets = state.offsets();
+    // A move drops the leading offsets that a split has given to other queues.
+    boolean mayBeComplete =
+        offsets.startOffset()
+            <= Math.max(state.ancestry().inheritedEndOffset(), state.ancestry().lastSplitOffset());
     // A key that an earlier queue delivers must have no gap in this one.
-    return (offsets.startOffset() == 0 && offsets.endOffset() <= MAX_NEW_QUEUE_LENGTH)
+    return (mayBeComplete && offsets.endOffset() <= MAX_NEW_QUEUE_LENGTH)
             || WithheldQueues.mayBeWithheld(query.queue())
         ? CompletableFuture.completedFuture(new Start(offsets.startOffset(), false))
         : findLaterStart(query, state);
