@@ -145,6 +145,9 @@ class ArchitectureTest {
     noClasses()
         .that()
         .resideInAnyPackage(toPackages("cli client server.admin server.backup"))
+        // An adoption completes a restore. Its request only creates a missing subscription.
+        .and()
+        .doNotHaveSimpleName("AdoptedTopics")
         .should()
         .accessFieldWhere(
             accessesFrameType(

@@ -79,7 +79,7 @@ class ExtremeOperationsTest {
                       .as("disk of %s: %s", node, node.measureDirectories())
                       .isLessThan(idleDiskBytes + DISK_ALLOWANCE_BYTES);
                   assertThat(node.measureHeapBytes())
-                      .as("heap of %s", node)
+                      .as(() -> "heap of " + node + ": " + node.describeHeap())
                       .isLessThan(idleHeapBytes + HEAP_ALLOWANCE_BYTES);
                 }
               });

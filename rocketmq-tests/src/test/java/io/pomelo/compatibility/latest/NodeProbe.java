@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Measures one node process from outside. */
 final class NodeProbe {
@@ -42,6 +43,13 @@ final class NodeProbe {
   }
 
   /** Returns the heap that a full collection leaves. */
+  String describeHeap() {
+    return runDiagnosticCommand("GC.class_histogram")
+        .lines()
+        .limit(25)
+        .collect(Collectors.joining("\n"));
+  }
+
   long measureHeapBytes() {
     runDiagnosticCommand("GC.run");
     return Long.parseLong(
