@@ -31,8 +31,12 @@ public final class CheckRelay implements AsyncChecker {
   /** A check holds one of its group's limited slots until the client answers, or for this long. */
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(15);
 
-  /** {@code checkSender} sends the check to a client, or returns false if there is none. */
-  public record HalfMessage(RocketMqMessage message, BooleanSupplier checkSender) {}
+  /**
+   * @param isShareable whether a retry can join the transaction, which restarts its immunity
+   * @param checkSender sends the check to a client, or returns false if there is none
+   */
+  public record HalfMessage(
+      RocketMqMessage message, boolean isShareable, BooleanSupplier checkSender) {}
 
   private final Gateway gateway;
   private final Function<OpenTransaction, CompletableFuture<Optional<HalfMessage>>> reader;
@@ -88,6 +92,12 @@ public final class CheckRelay implements AsyncChecker {
               long remainingMs =
                   getImmunityMs(half.get().message())
                       - Math.max(0, gateway.getWallTimeMs() - check.preparedAtMs());
+              // An early check can have been in transit while a retry restarted the immunity.
+              if (half.get().isShareable()
+                  && check.checkCount() <= MAX_CHECKS_BEFORE_RETRY
+                  && remainingMs + SendAttempt.MAX_SHARED_TRANSACTION_AGE_MS > 0) {
+                return CompletableFuture.completedFuture(0L);
+              }
               if (remainingMs > 0 && !hasWaited) {
                 return CompletableFuture.completedFuture(remainingMs);
               }

@@ -272,7 +272,8 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
                       details.createdAtMs(),
                       details.body());
               return Optional.of(
-                  new CheckRelay.HalfMessage(message, () -> sendCheck(details, message)));
+                  new CheckRelay.HalfMessage(
+                      message, /* isShareable= */ true, () -> sendCheck(details, message)));
             });
   }
 

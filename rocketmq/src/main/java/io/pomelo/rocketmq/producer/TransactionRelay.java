@@ -120,7 +120,10 @@ final class TransactionRelay {
             found ->
                 found.map(
                     half ->
-                        new CheckRelay.HalfMessage(half.message(), () -> sendCheck(check, half))));
+                        new CheckRelay.HalfMessage(
+                            half.message(),
+                            /* isShareable= */ false,
+                            () -> sendCheck(check, half))));
   }
 
   /** Returns false if no member may send to the topic. */

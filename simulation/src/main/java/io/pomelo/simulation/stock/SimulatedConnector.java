@@ -138,7 +138,9 @@ final class SimulatedConnector {
                 found.map(
                     half ->
                         new CheckRelay.HalfMessage(
-                            half.message(), () -> sendCheck(id, half.message()))));
+                            half.message(),
+                            /* isShareable= */ false,
+                            () -> sendCheck(id, half.message()))));
   }
 
   private boolean sendCheck(MessageId transactionId, RocketMqMessage message) {
