@@ -11,8 +11,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.rocketmq.client.consumer.DefaultLitePullConsumer;
 import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
+import org.apache.rocketmq.client.consumer.listener.ConsumeConcurrentlyStatus;
 import org.apache.rocketmq.client.consumer.listener.ConsumeOrderlyStatus;
+import org.apache.rocketmq.client.consumer.listener.MessageListenerConcurrently;
 import org.apache.rocketmq.client.consumer.listener.MessageListenerOrderly;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.common.message.Message;
@@ -138,6 +141,66 @@ class RedeliveryTest extends Scenario {
         () -> assertThat(consumer.pull(queue, "shipped", 1, 32).getNextBeginOffset()).isEqualTo(2));
 
     assertThat(deadLetters.listDeadLetters(group, MessageQuery.ALL, 10)).hasSize(1);
+  }
+
+  @Test
+  void litePullConsumerGetsTheDeadLetterOfAFormerPushConsumer() throws Exception {
+    sendMessage("failing", "order-1", "paid");
+    DefaultMQPushConsumer pushConsumer = startOrderlyConsumer("*");
+    String letterId = awaitDeadLetter();
+    pushConsumer.shutdown();
+    DefaultLitePullConsumer consumer = startLitePullConsumer();
+    sendMessage("later", "order-1", "paid");
+    pollUntilReceived(consumer, "later");
+
+    redeliver(letterId);
+
+    pollUntilReceived(consumer, "failing");
+  }
+
+  /** The stock lite-pull client does not subscribe to its group's retry topic. */
+  @Test
+  void pendingRetryOutlastsALitePullConsumer() throws Exception {
+    String retryTopic = "%RETRY%" + group;
+    sendMessage("failing", "", "paid");
+    DefaultMQPushConsumer pushConsumer = createPushConsumer(group);
+    CountDownLatch failure = new CountDownLatch(1);
+    pushConsumer.registerMessageListener(
+        (MessageListenerConcurrently)
+            (_, _) -> {
+              failure.countDown();
+              return ConsumeConcurrentlyStatus.RECONSUME_LATER;
+            });
+    pushConsumer.start();
+    assertThat(failure.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+    pushConsumer.shutdown();
+    DefaultLitePullConsumer consumer = startLitePullConsumer();
+    sendMessage("later", "", "paid");
+    pollUntilReceived(consumer, "later");
+
+    awaitAssertion(
+        () ->
+            assertThat(client.newAdminClient().getConsumerGroups().listSubscriptions(group))
+                .anyMatch(
+                    subscription ->
+                        subscription.topic().equals(retryTopic) && subscription.lag() > 0));
+    consumer.shutdown();
+
+    List<MessageExt> retries = consumeConcurrently(createPushConsumer(group));
+    awaitAssertion(() -> assertThat(retries).anyMatch(message -> message.getReconsumeTimes() > 0));
+  }
+
+  private DefaultLitePullConsumer startLitePullConsumer() throws Exception {
+    DefaultLitePullConsumer consumer = new DefaultLitePullConsumer(group);
+    configureClient(consumer);
+    consumer.subscribe(topic, "*");
+    consumer.start();
+    addResource(consumer::shutdown);
+    return consumer;
+  }
+
+  private static void pollUntilReceived(DefaultLitePullConsumer consumer, String body) {
+    awaitAssertion(() -> assertThat(getBodies(consumer.poll(100))).contains(body));
   }
 
   /** Leaves a copy that a native member has received but not handled. Returns the original's id. */

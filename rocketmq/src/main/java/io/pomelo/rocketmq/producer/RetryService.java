@@ -55,6 +55,7 @@ final class RetryService {
   private final MessageReader reader;
   private final BatchingProducer producer;
   private final SendScheduler scheduler;
+  private final RetrySubscriptions subscriptions;
 
   RetryService(
       Gateway gateway, MessageReader reader, BatchingProducer producer, SendScheduler scheduler) {
@@ -62,6 +63,7 @@ final class RetryService {
     this.gateway = gateway;
     this.reader = reader;
     this.producer = producer;
+    subscriptions = new RetrySubscriptions(gateway);
   }
 
   CompletableFuture<RemotingResponse> handleSendBack(RemotingRequest request) {
@@ -189,6 +191,13 @@ final class RetryService {
             ? FailureCopies.buildDeadLetter(group, copy)
             : FailureCopies.buildRetry(group, copy, source.originTopic(), dueTimeMs);
     return FailureCopies.storeCopy(
-        gateway, message.getTopic(), () -> producer.sendBefore(message, deadline));
+        gateway,
+        message.getTopic(),
+        () ->
+            isDeadLetter
+                ? producer.sendBefore(message, deadline)
+                : subscriptions
+                    .ensureSubscribed(group)
+                    .thenCompose(_ -> producer.sendBefore(message, deadline)));
   }
 }
