@@ -130,7 +130,11 @@ final class Migration {
       }
     }
     String targetBroker = mirrorsByTopic.values().iterator().next().getFirstTargetBroker();
-    configsByGroup.values().forEach(config -> target.storeGroupConfig(targetBroker, config));
+    for (SubscriptionGroupConfig config : configsByGroup.values()) {
+      // The target cannot disable a group, and refuses a request to do so.
+      config.setConsumeEnable(true);
+      target.storeGroupConfig(targetBroker, config);
+    }
   }
 
   private static boolean hasDefaultSettings(SubscriptionGroupConfig config) {

@@ -371,13 +371,15 @@ class MigrationScenarioTest extends Scenario {
     awaitDeliveries("backlog 0");
   }
 
-  @Test
-  void movesTheSettingsOfAConsumerGroup() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void movesTheSettingsOfAConsumerGroup(boolean isEnabledOnSource) throws Exception {
     createTopics(1, "a", "b");
     commitOffset(getQueue("a"), 0);
     SubscriptionGroupConfig config = new SubscriptionGroupConfig();
     config.setGroupName(group);
     config.setConsumeMessageOrderly(true);
+    config.setConsumeEnable(isEnabledOnSource);
     config.setRetryMaxTimes(3);
     config
         .getGroupRetryPolicy()
