@@ -14,7 +14,8 @@
   [appended to its key's queue](../key-leases.md#copies-for-one-consumer-group). `#redeliveredCopyOverlapsNoCallOfAnotherMember` was an expected failure.
 - **Third fix:** [Stock consumers get the addressed copy too](../stock-redelivery.md). Before, they got it from the retry topic, and a Remoting consumer that
   replaced native members skipped a pending one (`RedeliveryTest`, and `DeliveryAttemptTest#redeliveredDeadLetterPrecedesItsKeysNextMessageInItsQueue`).
-- **Remaining, by reading:** The retry topic still serves clients of 0.3, which would discard the copy's tag, and therefore a stopped native group that has one.
+- **Open:** The retry topic still serves clients of 0.3, which would discard the copy's tag, and therefore a stopped native group that has one.
+  `DropPolicyScenarioTest#redeliveryToAStoppedGroupWithARetryTopicOverlapsNoCallOfAnotherMember` is expected to fail.
 - **Failed attempt:** A member handled only the copies whose key's queue it owned, and [passed the retry queue on](../../experiments/key-exclusion/README.md)
   for the others. That test and 30 simulator seeds with growth passed. But a queue cannot move during a call, so one call of 20 s delayed the copies of
   two of three other keys until its end. A hung call must block only its own key.

@@ -1128,6 +1128,84 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
+  void pushConsumerOfAGroupWithoutAnOffsetSkipsNothing() throws Exception {
+    sendHeartbeat(PUSH, CLUSTERING);
+    sendMessages(5);
+
+    assertThat(pullBodies(-1)).isEqualTo(createBodies(5));
+  }
+
+  /** These are the requests of {@code resetOffsetByTimestampOld}. */
+  @Test
+  void toolsCommitOfEachQueuesEndKeepsTheMessagesThatWaitForATransaction() throws Exception {
+    sendMessage("earlier", childKeyProperty);
+    commitOffset(0);
+    String transactionId = sendHalfMessage(childKeyProperty);
+    splitQueue();
+    sendMessage("paid", childKeyProperty);
+
+    for (queueNumber = 0; queueNumber < 2; queueNumber++) {
+      String endOffset =
+          invokeOnQueue(tool, RequestCode.GET_MAX_OFFSET, Map.of()).getExtFields().get("offset");
+      assertSuccess(
+          invokeOnQueue(
+              tool, RequestCode.UPDATE_CONSUMER_OFFSET, Map.of("commitOffset", endOffset)));
+    }
+    queueNumber = 1;
+    endTransaction(transactionId, MessageSysFlag.TRANSACTION_COMMIT_TYPE);
+    sendMessage("shipped", childKeyProperty);
+
+    sendHeartbeat(PUSH, CLUSTERING);
+    long startOffset = Long.parseLong(queryOffset(consumer));
+    awaitAssertion(
+        () -> assertThat(pullAllBodies(startOffset)).containsExactly("created", "paid", "shipped"));
+  }
+
+  /** One request for a change of progress has at most 512 offsets. */
+  @Test
+  void resetOfOver512QueuesInABrokerGroupReplaysEveryChild() throws Exception {
+    PomeloClient client = openNativeClient();
+    AdminClient admin = client.newAdminClient();
+    String wideTopic = createName("wide");
+    admin.createTopic(wideTopic, 260 * TestCluster.GROUP_COUNT, TopicSettings.NONE);
+    addResource(() -> admin.deleteTopic(wideTopic));
+    Producer nativeProducer = addResource(client.newProducer());
+    int keyCount = 2000;
+    for (String body : List.of("created", "paid")) {
+      if (body.equals("paid")) {
+        admin.getGrowth().raiseQueueCount(wideTopic, 520 * TestCluster.GROUP_COUNT);
+      }
+      IntStream.range(0, keyCount)
+          .mapToObj(index -> Message.builder(wideTopic).key("key-" + index).body(body).build())
+          .map(nativeProducer::sendAsync)
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    consumeEachKeyOnce(client, wideTopic, keyCount);
+
+    for (int groupId = 0; groupId < TestCluster.GROUP_COUNT; groupId++) {
+      assertSuccess(requestTopicReset(addResource(new RawClient(3 * groupId)), wideTopic, 1));
+    }
+
+    consumeEachKeyOnce(client, wideTopic, keyCount);
+  }
+
+  private void consumeEachKeyOnce(PomeloClient client, String topicName, int keyCount) {
+    Map<String, String> bodiesByKey = new ConcurrentHashMap<>();
+    try (var _ =
+        client
+            .newConsumer(group)
+            .topics(topicName)
+            .start(
+                message ->
+                    bodiesByKey.merge(
+                        message.getKey(), message.getBodyAsString() + ";", String::concat))) {
+      awaitAssertion(
+          () -> assertThat(bodiesByKey.values()).hasSize(keyCount).containsOnly("created;paid;"));
+    }
+  }
+
+  @Test
   void newGroupReadsAllOfAKeyInAShortChild() throws Exception {
     sendMessage("created", childKeyProperty);
     splitQueue();

@@ -13,6 +13,7 @@ import io.pomelo.client.MessageQuery;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.simulation.cluster.Machine;
 import java.time.Duration;
@@ -216,6 +217,54 @@ class DropPolicyScenarioTest {
   @Test
   void redeliveredCopyOverlapsNoCallOfAnotherMember() {
     assertThat(listKeysThatOverlapACopy(2)).as("keys with overlapping calls").isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "core-redelivery-overlaps-key-in-drop-topic",
+      message = "keys with overlapping calls")
+  void redeliveryToAStoppedGroupWithARetryTopicOverlapsNoCallOfAnotherMember() {
+    scenario.awaitResult(split.admin.createTopicAsync("%RETRY%" + NAME, 1, TopicSettings.NONE));
+    ScriptedTopic topic = new ScriptedTopic(scenario, "stopped", 1);
+    var firstMember = split.startHandler(split.newConsumer().topics("stopped"));
+    scenario.runForMs(12_000);
+    scenario.awaitResult(firstMember.closeAsync());
+    List<String> keys = ScriptedTopic.listBodies(0, 16);
+    for (String key : keys) {
+      String messageId =
+          topic
+              .sendMessages(List.of(topic.buildMessage("letter").key(key).build()))
+              .getFirst()
+              .getMessageId();
+      redeliverDeadLetter(split.addDeadLetter(messageId));
+    }
+    Set<String> runningKeys = new HashSet<>();
+    List<String> overlappingKeys = new ArrayList<>();
+
+    for (int member = 0; member < 2; member++) {
+      var _ =
+          split
+              .newConsumer()
+              .topics("stopped")
+              .startAsync(
+                  message -> {
+                    if (!runningKeys.add(message.getKey())) {
+                      overlappingKeys.add(message.getKey());
+                    }
+                    if (message.getBodyAsString().equals("letter")) {
+                      var _ =
+                          topic.sender.producer.sendAsync(
+                              topic.buildMessage("later").key(message.getKey()).build());
+                      scenario.runForMs(200);
+                    }
+                    runningKeys.remove(message.getKey());
+                    split.handledBodies.add(message.getBodyAsString());
+                  });
+    }
+    scenario.runForMs(20_000);
+
+    assertThat(split.handledBodies).hasSize(2 * keys.size());
+    assertThat(overlappingKeys).as("keys with overlapping calls").isEmpty();
   }
 
   @Test

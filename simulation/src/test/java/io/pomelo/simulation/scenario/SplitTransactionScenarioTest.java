@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.MessageQuery;
+import io.pomelo.client.MessageSearch;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
@@ -137,6 +139,22 @@ class SplitTransactionScenarioTest {
     split.topic.sendBodies("other", List.of("other"));
 
     assertThat(listWaitingCounts()).containsExactly(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void searchReportsTheWaitingMessagesAfterASplitOrMove(boolean isMove) {
+    split.prepareTransaction("created");
+    split.sendBodies("paid");
+    split.splitOrMove(isMove);
+    split.sendBodies("shipped");
+
+    MessageSearch search =
+        split.admin.getMessages().findMessages(MessageQuery.ALL.withKey("order"));
+
+    assertThat(scenario.awaitResult(search.readPageAsync(10)))
+        .map(message -> new String(message.body(), UTF_8) + " " + message.state())
+        .containsExactly("created HALF", "paid WAITING", "shipped WAITING");
   }
 
   @Test
