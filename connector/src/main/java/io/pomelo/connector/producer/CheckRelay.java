@@ -32,6 +32,8 @@ public final class CheckRelay implements AsyncChecker {
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(15);
 
   /**
+   * An undecided message, and the way to its producers.
+   *
    * @param isShareable whether a retry can join the transaction, which restarts its immunity
    * @param checkSender sends the check to a client, or returns false if there is none
    */
