@@ -18,7 +18,7 @@ A model that wrote none of the code examined each lead that would be a loss or a
 |---|---|
 | Above 13,000 timers and half messages a second, no retry is recognized | The limit was that of `RecentTimers`, which ccb8d157 deleted. `StockClientScenarioTest#recallsLeaveNoCopyAt40000TimersAndHalfMessagesASecond`; real processes [reached 14,897](send-attempts.md#results-and-cost) |
 | Two nodes that were restored beside a twice-promoted survivor elected no leader | [Intended](bugs/restore-promotion-prefers-backup-to-survivor.md), until the promotion that health advises. `PartialRestoreTest#nodesThatAreRestoredBesideATwicePromotedSurvivorContinueFromItsLog` |
-| `flash-sale` at 500/s reported 472 late timers after 20 s without a majority | See [below](#timers-after-20-s-without-a-majority) |
+| `flash-sale` at 500/s reported 472 late timers after 20 s without a majority | Not yet run |
 | A Remoting reset of over 512 queues in one group may omit successors | `OffsetSequenceTest#resetOfOver512QueuesInABrokerGroupReplaysEveryChild` |
 | A tool that resets each queue by `updateConsumeOffset` may skip a waiting message | `OffsetSequenceTest#toolsCommitOfEachQueuesEndKeepsTheMessagesThatWaitForATransaction` |
 | A pull at offset -1 without a stored offset starts at 0 | It does, and so skips nothing: `OffsetSequenceTest#pushConsumerOfAGroupWithoutAnOffsetSkipsNothing` |
