@@ -67,8 +67,9 @@ of a group follow. Its producer and five consumer groups run throughout, one of 
 | Seed 1, with a member of this release | 140,297 | None |
 | Seed 2, with an orderly Remoting consumer | 120,973 | 137 of key order, all of that consumer |
 | The same after the fix | 123,174 | 5 late timers. They had been gathered into the group that was down, while the checker excused only outages of the group in their id. With that corrected, none |
+| Seed 3, with both consumers | 121,983 | None |
 
-A swapped pair and a deleted delivery in the last history were both reported.
+A swapped pair and a deleted delivery in the third history were both reported.
 
 ## Fixtures
 

@@ -5,7 +5,11 @@ import static org.awaitility.Awaitility.await;
 
 import io.pomelo.client.PomeloClient;
 import io.pomelo.protocol.metadata.GroupStatus;
+import io.pomelo.server.admin.ClusterHealth;
+import io.pomelo.server.admin.ClusterView;
+import io.pomelo.server.admin.NodeConnector;
 import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.config.HostPort;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,6 +75,26 @@ class SealConversionTest {
         checkContents(fixture, SealedQueuesDataTest.GROUPS);
       }
       verifyDirectories(cluster);
+    }
+  }
+
+  @Test
+  void healthWarnsWhileAStoppedGroupDelaysTheConversion() throws Exception {
+    try (LocalCluster cluster =
+        ReleaseArchive.extractCluster(SealedQueuesDataTest.FIXTURE, 2, directory)) {
+      cluster.restartNodes(List.of(0, 1, 2));
+      List<HostPort> servers = List.of(cluster.getConfigs().getFirst().clientAddress());
+
+      await()
+          .atMost(ReleaseArchive.TIMEOUT)
+          .ignoreExceptionsInstanceOf(IOException.class)
+          .untilAsserted(
+              () -> {
+                ClusterView view = ClusterView.fetchView(NodeConnector.UNSECURED, servers);
+                assertThat(ClusterHealth.evaluateView(view).addControllerWarnings(view).warnings())
+                    .extracting(ClusterHealth.Warning::message)
+                    .anyMatch(message -> message.startsWith("10 sealed queues"));
+              });
     }
   }
 
