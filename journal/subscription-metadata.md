@@ -75,6 +75,15 @@ A deletion sends its topic's other subscriptions again. Clients receive none of 
 A cluster below format version 4 still needs them, because 0.3.0 creates subscriptions in one group and asks the others. `LegacyCopier` asks every group, which removed the ring,
 its relayed coverage and the followers' clock estimate. It can be deleted with the support for a rolling upgrade from 0.3.0. The apply in `LegacyMerger` must stay for old logs.
 
+## Runs
+
+| Run | Result |
+|---|---|
+| Seeds 700000 to 700199, and 710000 to 710149 with `--growth`, at a5ba7f08 | All passed. About half have `SubscriptionWorkload` |
+| An earlier draft, `--growth` seed 19 | A follower waited for a corrupt timer record, as in [this bug](bugs/growth-old-timer-corrupt-record-stalls-apply.md), whose fix came later |
+| Expiry without its confirmation, and a start without the logged lag | `isolatedGroupNeitherExpires...` and one case of `startAtLatestCoversAGroupWhoseClocksChange...` fail |
+| `benchmarks/rolling-upgrade` from 0.3.0, two groups, 200 messages/s from each release's client, on four cores | No failed send and no violation. With a `memory-budget` of 256 MiB, the two workloads' subscriptions had not fit |
+
 ## Wrong guesses
 
 - The fence of a deletion recorded an attempt before the controller had answered. Its repetition then failed as "another change", which hid the cause.
@@ -87,4 +96,5 @@ its relayed coverage and the followers' clock estimate. It can be deleted with t
 - The health cause is still named `subscriptions_not_copied`, and a refused send still says "copied".
 - Each creation and deletion is a metadata version. After 2^20 versions the counter enters the next restore generation, which was not run.
 - If a start returns without one of its topics, and that topic's join arrives in the same 500 ms, the start in that topic can be late by that much.
+- A cluster with over 6 MiB of stored subscriptions, about 90,000, does not finish its import until some are deleted.
 - A failed deletion can still take effect, also after a consumer has come and gone in a group that had not applied it.
