@@ -6,6 +6,9 @@ This lists each bug that 0.3.0 left open with a loss, a skip, a reorder, a recal
 *Same* means that the expected failure of 0.3.0 has kept its name and lost its mark. *Replaced* means that another test stands for it; see [test-changes.md](test-changes.md). *Marked* is an expected failure.
 A proof is in the bug's file. Whether a remaining case's test failed before its fix was not checked again: the bugs' files say so for most of causes 3 to 10, and no test of a remaining case of cause 1 has run on seals.
 
+Every test below ran on 9cbc9b35 or later, and each without a mark passed, with one exception: a send in the setup of `resetRewindsAChildInAnotherBrokerGroup` timed out in the full suite, on an overloaded machine.
+It passed in a run of its own. The cause of that timeout was not shown.
+
 | Cause | Bug | Class | State | Evidence |
 |---|---|---|---|---|
 | 1 | [growth-commit-order-waits-after-split](bugs/growth-commit-order-waits-after-split.md) | A | Fixed | `SplitTransactionScenarioTest#nothingWaitsAcrossAMoveInATopicWithCommitOrder` (same) |
