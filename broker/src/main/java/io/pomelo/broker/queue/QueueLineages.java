@@ -278,6 +278,7 @@ final class QueueLineages {
                 && lineage.isClosedBefore(position))) {
       hasRedirections = false;
       membersByQueueId.clear();
+      membersByQueueId.compact();
       rowsWithMembers.clear();
       memberCount = 0;
       lineages.forEach(lineage -> lineage.members.forEach(this::indexMember));

@@ -16,6 +16,9 @@ import org.agrona.collections.IntHashSet;
 
 /** The layouts of the split and moved queues, and which of them read each stored row. */
 final class LayoutTable {
+  /** The map shrinks when its capacity is this many times its size, as after a deletion. */
+  private static final int MAX_CAPACITY_FACTOR = 16;
+
   private static final String SECTION = "index-layouts";
 
   /** The queues that have a part in each row of one store. */
@@ -86,6 +89,9 @@ final class LayoutTable {
     QueueLayout layout = layoutsByQueueId.remove(queueId);
     if (layout == null) {
       return;
+    }
+    if (layoutsByQueueId.size() < layoutsByQueueId.capacity() / MAX_CAPACITY_FACTOR) {
+      layoutsByQueueId.compact();
     }
     elementCount -= 1 + layout.parts().size();
     remoteQueueIds.remove(queueId);
