@@ -26,7 +26,7 @@ All four bugs are fixed since. `MoveDiskSpaceTest` reproduced the stall in only 
 
 `GrowthRun` in `grpc-tests` sends plain, transactional and delayed messages with each protocol, and holds a backlog, open transactions and timers 360 days ahead.
 Its subscriptions include failing keys, slow calls, resets, retry topics and dead letters. `GrowthHistoryTest` is its short form,
-which prints overlaps, duplicates and late timers but does not fail on them, since a lost lease on a loaded machine permits them.
+which prints duplicates, failed requests and late timers but does not fail on them, since its fault or a loaded machine permits them. Any other anomaly fails it.
 
 | Run | Groups added and removed | Faults during moves | Acknowledged and committed | Handler calls | Wrong results |
 |---|---|---|---|---|---|

@@ -8,7 +8,7 @@
   A controller that is still recovering tells the group at its first report.
 - **Test:** `PartialRestoreTest#groupThatTheBackupLacksStopsServing`. Without the fix: "Expecting [] to contain [data_lost]".
 - **Elsewhere:** The restored cluster can give the id to a new group. The guard compares the initial directory ids (`GroupRemovalGuardTest`, written with the fix), and the controller
-  ignores reports of earlier generations (`GrowthTest#reportOfAnEarlierGenerationDoesNotReplaceThatOfAGroupWithTheSameId`, in which no move began without the fix).
+  ignores reports of earlier generations (`RecoveryTest#reportOfAnEarlierGenerationDoesNotReplaceThatOfAGroupWithTheSameId`, in which no move began without the fix).
 - **Rejected:** Removing the guard, because a promotion then deletes all messages of a healthy group.
 - **Second case:** A group that started after the restore acknowledged sends until the controller or another group answered its leader. Each node of an added group
   now asks the first group every second (`ExclusionProbe`), and serves as a leader only after the first answers. That needs no log entry, so it also holds below format version 3.

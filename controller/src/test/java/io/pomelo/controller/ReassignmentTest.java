@@ -9,6 +9,7 @@ import io.pomelo.controller.metadata.CatalogStep;
 import io.pomelo.controller.placement.HashShare;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.frame.ErrorResponse;
@@ -472,6 +473,26 @@ class ReassignmentTest {
 
   @Test
   void deltaOfOneMoveIsSmallAt333GroupsWith30000QueuesEach() {
+    assertThat(measureDeltaOfOneMove()).isLessThan(192 << 10);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-move-sends-whole-topics", message = "delta bytes")
+  void deltaOfOneMoveIsBelow1000BytesAt333Groups() {
+    assertThat(measureDeltaOfOneMove()).as("delta bytes").isLessThan(1000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-move-sends-whole-topics", message = "image bytes")
+  void imageIsBelow128KiBAt333Groups() {
+    var _ = measureDeltaOfOneMove();
+
+    assertThat(ControllerFixture.encodeValue(fixture.getMetadata()).readableBytes())
+        .as("image bytes")
+        .isLessThan(128 << 10);
+  }
+
+  private int measureDeltaOfOneMove() {
     fixture = ControllerFixture.createWithShards(333);
     IntStream.range(0, 10).forEach(number -> fixture.createTopic("topic-" + number, 333 * 3000));
     fixture.addGroup(333);
@@ -483,10 +504,11 @@ class ReassignmentTest {
     ByteBuf delta =
         ControllerFixture.encodeValue(fixture.getMetadata().getUpdateSince(before.getVersion()));
 
-    assertThat(delta.readableBytes()).isLessThan(192 << 10);
+    int deltaBytes = delta.readableBytes();
     assertThat(before.applyUpdate(MetadataUpdate.decode(delta)).listTopics())
         .isEqualTo(fixture.getMetadata().listTopics())
         .isNotEqualTo(before.listTopics());
+    return deltaBytes;
   }
 
   private static Map<Integer, Long> sampleKeys(long[] counts, Random random) {

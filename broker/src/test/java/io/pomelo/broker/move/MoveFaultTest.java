@@ -75,7 +75,7 @@ class MoveFaultTest {
   }
 
   static LongStream listSeeds() {
-    return LongStream.range(Long.getLong("move.firstSeed", 0), Long.getLong("move.seeds", 10));
+    return LongStream.range(Long.getLong("move.firstSeed", 0), Long.getLong("move.seeds", 20));
   }
 
   @ParameterizedTest

@@ -29,8 +29,7 @@ class GrowthHistoryTest {
   /** A fault or a lost lease permits the others. The run prints them all. */
   private static final Set<Anomaly> VIOLATIONS =
       EnumSet.complementOf(
-          EnumSet.of(
-              Anomaly.DUPLICATE, Anomaly.FAILED_REQUEST, Anomaly.LATE_TIMER, Anomaly.OVERLAP));
+          EnumSet.of(Anomaly.DUPLICATE, Anomaly.FAILED_REQUEST, Anomaly.LATE_TIMER));
 
   @Test
   void promisesHoldWhileQueuesAreSplitAndAGroupIsRemovedDuringAFault(@TempDir Path directory)

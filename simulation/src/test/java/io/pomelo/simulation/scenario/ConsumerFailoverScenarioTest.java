@@ -27,6 +27,11 @@ class ConsumerFailoverScenarioTest {
     assertTimersOnTime(500, Machine::cutPower);
   }
 
+  @Test
+  void timersAreOnTimeIfTheLeaderFails700MsAfterTheSilence() {
+    assertTimersOnTime(700, Machine::cutPower);
+  }
+
   private void assertTimersOnTime(long leaderFaultDelayMs, Consumer<Machine> leaderFault) {
     scenario.runForMs(1000);
     List<String> bodies = listBodies(0, 200);

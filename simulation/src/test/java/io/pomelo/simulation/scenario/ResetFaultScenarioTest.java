@@ -12,14 +12,17 @@ import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.simulation.cluster.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resets and redeliveries that a split, a move or an outage interrupts. */
 class ResetFaultScenarioTest {
@@ -132,6 +135,58 @@ class ResetFaultScenarioTest {
     }
 
     assertThat(split.collectBodies()).hasSize(messages.size() + keys.size());
+  }
+
+  /** The controller runs the steps, so only its outage leaves a reset incomplete. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void resetThatLosesTheControllerLeavesNoGap(int requestNumber) {
+    SplitTopic split = new SplitTopic(2);
+    Scenario scenario = split.scenario;
+    split.startConsumer(ConsumerBuilder::ordered);
+    List<String> keys = new ScriptedTopic(scenario, "halves", 2).listKeys();
+    keys.forEach(key -> split.topic.sendBodies(key, List.of(key + " before")));
+    split.raiseQueueCount(2);
+    split.awaitQueueInOtherGroup();
+    keys.forEach(key -> split.topic.sendBodies(key, List.of(key + " after")));
+    assertThat(split.collectBodies()).hasSize(2 * keys.size());
+    split.handledBodies.clear();
+    ResetPlan plan = split.planReset(ResetTarget.toEarliest());
+    List<Machine> controllers = scenario.cluster.getControllerGroup().getMachines();
+    List<Runnable> restarts = new ArrayList<>();
+    AtomicInteger requestCount = new AtomicInteger();
+    var _ = scenario.beginMajorityOutage();
+    scenario.observeRequests(
+        FrameType.RUN_PROGRESS_STEP,
+        _ -> {
+          if (requestCount.incrementAndGet() == requestNumber) {
+            // One controller node of each broker group, so that both groups keep a majority.
+            for (Machine victim : List.of(controllers.getFirst(), controllers.getLast())) {
+              restarts.add(victim.blockRestart());
+              scenario.kernel.scheduleEvent(0, victim::killProcess);
+            }
+          }
+        });
+
+    CompletableFuture<Void> reset = split.admin.getConsumerGroups().applyResetAsync(plan);
+    scenario.runUntil("the controller is down", () -> !restarts.isEmpty());
+    scenario.runForMs(5000);
+
+    assertThat(reset.state()).isNotEqualTo(Future.State.SUCCESS);
+    for (String key : keys) {
+      assertThat(listBodiesOfKey(split, key))
+          .as("replay during the outage")
+          .isIn(List.of(), List.of(key + " before", key + " after"));
+    }
+    restarts.forEach(Runnable::run);
+    scenario.runForMs(10_000);
+    for (String key : keys) {
+      assertThat(listBodiesOfKey(split, key)).containsExactly(key + " before", key + " after");
+    }
+  }
+
+  private static List<String> listBodiesOfKey(SplitTopic split, String key) {
+    return split.collectBodies().stream().filter(body -> body.startsWith(key + " ")).toList();
   }
 
   /**

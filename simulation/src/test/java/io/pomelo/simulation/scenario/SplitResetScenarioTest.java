@@ -245,6 +245,33 @@ class SplitResetScenarioTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startAtLatestKeepsAKeyThatIsCommittedDuringAnOutageOfItsNewGroup(boolean isReader) {
+    Transaction transaction = sendBehindTransaction(true);
+    split.shutDownSource();
+    var client = split.topic.sender.client;
+    split.startHandler(
+        (isReader ? client.newReader() : client.newConsumer(NAME)).topics(NAME).startAtLatest());
+    assertThat(split.collectBodies()).isEmpty();
+    var _ = scenario.beginMajorityOutage();
+    List<Runnable> restarts =
+        scenario.cluster.getBrokerGroups().get(1 - split.sourceGroupId).getMachines().stream()
+            .map(Scenario::stopNode)
+            .toList();
+    // This call can reach its request timeout, so it is repeated after the outage.
+    var _ = transaction.commitAsync();
+    scenario.runForMs(3000);
+
+    restarts.forEach(Runnable::run);
+    scenario.awaitRecovery();
+    scenario.awaitResult(transaction.commitAsync());
+    split.sendBodies("shipped");
+
+    scenario.runUntil("the last message is handled", () -> split.handledBodies.contains("shipped"));
+    assertThat(split.handledBodies).containsExactly("created", "paid", "shipped");
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {10, 17_000})
   void resetToOffsetLeavesNoGapAcrossSplits(int inheritedCount) {
     split.createSubscription();
