@@ -427,37 +427,66 @@ Of the three deleted classes below, it checked only that their subjects were rep
 | Several JVMs for a module | The assertions are unchanged. `@Isolated` now holds only within one JVM, so such tests share the processors |
 | Nodes without the optimizing compiler | Less coverage of races that only its reordering exposes. `integration-tests` keeps that compiler |
 
-## 0.4.0, without a second reader yet
+## Splits, moves and operations in the controller
 
-| Test | Change |
+A model that wrote none of these changes read each hunk that removes a line from a test, the simulator or the benchmark's checker from 846cabda to 8a923756,
+also in tests that are newer than 846cabda. From 55118199 to 846cabda it read `ResetFaultScenarioTest`, `SplitResetScenarioTest`, `SendAttemptTest`, `CodecPropertyTest`,
+`PartialRestoreTest` and `SendHistoryTest`. It ran only the classes of the first table.
+
+It did **not** read: the other tests of that earlier range; new tests, except as replacements; hunks that only add lines, except in the simulator's checks and operator and in `NodeOperationsTest`; a test's versions between its first and its last; the line order of
+`PartialSubscriptionCases` and `LegacySubscriptionScenarioTest`, which it compared with their predecessor as sorted lines; `checker.py` and other scripts; and any later commit.
+By its author's account, `checker.py` now excuses a late timer in `upgrade_sealed.py` by an outage of the group that fired it, instead of the one that issued its id,
+and takes old clients' offsets and ids from a final replay.
+
+### Weaker, and restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| `ReassignmentTest`: 333 groups | The limit on a move's delta rose from 1,000 bytes to 192 KiB, and that of 128 KiB on the image was dropped | Both **fail**, as [expected failures](bugs/growth-move-sends-whole-topics.md). The limit of 192 KiB stays too |
+| `GrowthHistoryTest` | Overlapping calls were only printed. Wrong lookups had become failures already | Overlaps fail it, and one run passed. Duplicates, failed requests and late timers are still only printed |
+| `ConsumerFailoverScenarioTest` | An expected failure's fault moved from 700 to 500 ms | 700 ms is a case again, and passes. The bug remains at 500 ms |
+| `MoveFaultTest` | 10 seeds instead of 20, without a stated reason | 20, which pass |
+| `ResetFaultScenarioTest#resetThatDies…` | They pause the operator, which no longer interrupts a reset | `#resetThatLosesTheControllerLeavesNoGap` passes |
+| `SplitResetScenarioTest`: a successor's outage, two cases | A start at the latest behind a transaction, with an outage of the key's new group | `#startAtLatestKeepsAKeyThatIsCommittedDuringAnOutageOfItsNewGroup` passes. The start precedes the outage, since no other group has the key |
+
+### Weaker, and left so
+
+| Test | What was lost |
 |---|---|
-| `PartialRestoreTest#moveControllerAfterBackup` | The backup now has one message. The controller rightly removed the restored, empty, draining group about 2 s later, and the last check raced with that. With a pause of 8 s before that check, the old setup failed and the new one passed |
-| `CodecPropertyTest` | Three more messages may end early. `TopicConfig` and `TopicMetadata` are compared without `minRetentionMs`, which their enclosing messages encode |
-| `TopologyRecoveryTest#groupThatWasDownDuringThePromotionRejoins` | This expected failure required the group back in the topology. `GroupAdoptionTest` has the same promotion, and checks that its messages are delivered |
-| `RestoreScenarioTest#restoredGroupOfFormatVersion2…` | A split needs format version 4, so the cluster is upgraded after the backup. The send may no longer be refused |
-| `FieldParityTest`, `fields.txt` | Eleven lines that hold only for Pomelo: `POMELO_ORIGIN` and two properties of a dead letter, which [a consumer's own copy needs](stock-redelivery.md). A transaction's `queueOffset` must now always name its group, not only after forwarding |
-| `RetryIdTest#stockRetryKeepsItsIdForANativeConsumer` | A consumer's own copy must now have the native id too |
-| `PartialRestoreTest#moveControllerToAddedGroup` | A drain no longer waits for retention. A transaction that spans two shards keeps the draining group in the cluster instead |
-| `StaleChangeScenarioTest#staleResetDoesNotUndoALaterOne`, `#staleResetOfAMovedQueueDoesNotUndoALaterOne`, `ResetFaultScenarioTest` | A reset is no longer a `CHANGE_PROGRESS` of the client. The same assertions now follow a late `RUN_PROGRESS_STEP` or `RESET_SUBSCRIPTION`, at format version 4; `#resetIsRefusedDuringARollingUpgrade` covers version 3 |
-| The simulator's `Operator` | After a failed call that may have started an operation, it runs an empty reset before anything else, because that operation can now finish later |
-| `PartialSubscriptionScenarioTest#resetCoversAGroupThatLacksTheSubscription` | The reset starts during the partition and completes after it, because its steps now come from the controller |
-| `SelfAssignmentTest#commitInsideAnAcknowledgedRangeDoesNotSkipItsRemainder`, `#pullConsumerNeedsNoStartFiveMinutesAfterAReset` | They run at format version 3, whose rules they state. At version 4, `#replayDropsTheRangesButNoSkipBeforeItIsServed`, `OffsetSequenceTest#litePullConsumerOmitsAcknowledgedRangesUntilItSeeks` and `#pullConsumerNeedsNoStartOnceTheReplayIsCommitted` check the same promises |
-| `OffsetSequenceTest#broadcastLitePullThatRestartsBeforeItPollsAChildSkipsNothing` | This expected failure required the parent's message before any commit, which is the bug's cause. The parent must now withhold it, across a restart, until the child has an offset |
-| `OffsetSequenceTest#broadcastConsumerThatReachesABrokerGroupLateStartsAtItsSubscription` | The heartbeat before the late subscription now has the consumer, with another topic. One without it is what precedes an omitted first heartbeat |
-| `StoppedBroadcastTest#checkRestart` | Waits 1.5 s before the new consumer. On a fast machine it started within a second of the last timers, which a start by time includes, and got three of them |
-| `RestoreTest#consumerWithItsOwnOffsetsSkipsAndRepeatsNothing` | After a second restore, an offset of the first now also gets the saved messages. Continuing at the backup's end [skipped messages](bugs/remoting-broadcast-skips-after-restore.md) if the first backup was older, which no request shows |
-| `OffsetSequenceTest#offsetIdsAndRecallHandlesSurviveAMove` | Repeats an empty pull, as a client does. A node answers so if it learns of the split during the pull, which failed the test once |
-| `StaleChangeScenarioTest#staleAcknowledgementLosesNoRedeliveredLetter` | The late request is the controller's `RUN_PROGRESS_STEP` instead of the client's `CHANGE_PROGRESS` |
-| `MoveServiceTest#sendWaitsForTheHandoverAndIsToldTheMove` | A freeze now rejects its shard's sends instead of delaying all. `#sendAfterTheHandoverIsToldTheMove` has the same assertions for a send after the decision, and `#freezeRejectsOnlyTheSendsOfItsShard` covers one before it |
-| `MoveHistory#cancelTimer` | Seed 353 repeats a successful cancellation after a purge and a compaction, and gets the documented `TIMEOUT`. That is now accepted if the first result was a success and the log no longer has the record |
-| `SuspensionTest`, `RequestFuzzTest` | Brokers no longer serve `SUSPEND_ASSIGNMENTS` and `RESET_QUEUE`. The test logs the command as a leader of 0.3.0 does, with the same assertions, and the fuzzer's script has the requests of operations instead of `RESET_QUEUE` |
-| `PartialSubscriptionScenarioTest` | Its cases run unchanged at format versions 3 and 4 (`PartialSubscriptionCases`), except six that create a subscription without the controller or require that one group's outage stops expiry. Those run unchanged at version 3 (`LegacySubscriptionScenarioTest`). At version 4, `#startInAGroupThatHasMissedTheCreationFailsAndLaterKeepsTheOrder`, `#isolatedGroupNeitherExpiresNorSkipsNorReplays`, `#expiryResumesWhenEitherTheControllerOrTheOtherGroupReturns` and the simulator's `SubscriptionWorkload` replace them |
-| `SharedTopicOutageScenarioTest`, three cases, and `FullRoundScenarioTest#outageCountsFromItsFirstFailedRound` | They also stop the controller, without which expiry no longer stops. The assertions are unchanged |
-| `GrowthScenarioTest#moveCompletesWithoutTheControllerOnceItIsPending`, `NodeOperationsTest#rollingRestartAndControllerOutageFailNoSend` | The consumer group subscribes before the controller stops |
-| `FixedSeedsTest#firstSeedsWithGrowthPassAndReachEveryOperation` | It must now also reach a backup during a move, which 20 seeds can miss. Like the other case, it continues until it has reached every event |
-| `FailureCopyTest#sendBack` | States `originMsgId`, as every stock client does. A node requires it once another test has moved a shard of the shared cluster |
-| `FieldParityTest#transactionWithTwoChecks` | Takes the checks with the counts 1 and 2, and fails on a count above the number of checks. After a move, two nodes can each send a first check |
-| `GroupHistory` of the simulator | A record may get a second offset if its first queue belonged to a topic with sealed queues, which only `MergeScenarioTest` has |
-| `SealedQueuesDataTest` | Its checks moved to `SealedFixture`. The wait for the conversion has the timeout of the other waits, 1 minute instead of 15 s |
-| `checker.py` of the independent check | In `upgrade_sealed.py` only, an outage excuses a late timer if it is of the group that fired the timer, instead of the one that issued its id. Offsets and ids of old clients are those of a final replay |
-| `BrokerAudit` | A read that needs the log may fail on a replica whose log starts after its applied position. That replica awaits a snapshot, and serves no reads |
+| `SplitResetScenarioTest`: two redeliveries | The running call's message is delivered again, as documented and as in an unsplit queue |
+| `GrowthScenarioTest#controllerAcceptsChangesWhileTheSourceOfAMoveIsDown` | A new topic's moving key no longer accepts sends while the source is down, because the shard stays there. The test sends another key, and checks no refusal |
+| `OffsetSequenceTest#selectorKeepsItsQueue…` | This expected failure is deleted, although a split still reorders a selector's messages. That known issue has no test |
+| `OffsetSequenceTest`: early end of a pull | The broadcast and lite-pull cases. `#waitingPullEndsAtASplit` and `#pullBehindASiblingsMessageEndsEarly` cover clustering push consumers |
+| `RestoreTest#consumerWithItsOwnOffsets…` | After a second restore it expects the saved messages again, which is the price of [skipping none](bugs/remoting-broadcast-skips-after-restore.md) |
+| `StoppedBroadcastTest#checkRestart` | It waits 1.5 s, so it no longer shows that a new consumer gets no timer of the preceding second. Its checks for skipped messages are unchanged |
+| `GatherTest` | The history is checked after the merge instead of after the gather. A loss or reordering in either still fails it, but no random history is read between them |
+| `FieldParityTest#transactionWithTwoChecks` | A check count may repeat |
+| `SealedQueuesDataTest` | The conversion may take 1 minute instead of 15 s. The checks moved to `SealedFixture` |
+| `MoveHistory` | Timers of sealed queues are exempt from its order of timers, and a repeated successful cancellation may time out once its record is gone |
+| `OperationFault`, `MoveClient` | The first accepts a call that ends with "continues in the controller", the second an expired session. The final state is checked as before |
+| Simulator: `ConsumerApplication` | A delivery counts when its call starts, so an acknowledgement before the end of a call would go unnoticed. Overlapping calls now fail a run |
+| Simulator: `BrokerAudit`, `GroupHistory` | The audit skips history in another group, and accepts a failed read if that is unavailable or the replica has dropped its log for a snapshot. A record may have its offset in a split's other queues, and a second offset after a merge, which only `MergeScenarioTest` has |
+
+### Obsolete
+
+| Test | What keeps the assertion that users see |
+|---|---|
+| `GrowthTest` | `ReassignmentTest` and `RecoveryTest` have every case. Shards are bounded instead of ranges |
+| A reset or redelivery that "changes nothing if a call does not return" | It now completes. The long calls of `SplitResetScenarioTest#replayWaitsForTheRunningCall` and `#redeliveredOriginalWaitsForTheRunningCall` keep the order |
+| Resets and starts at format versions 2 and 3 | `StaleChangeScenarioTest#resetIsRefusedDuringARollingUpgrade`, `SplitResetScenarioTest#subscriptionAtLatestKeepsTheMessagesBehindATransaction` |
+| The removal of an empty sealed queue during a reset | `ResetFaultScenarioTest#resetFollowsAQueueThatIsSplitOrMovedDuringIt` |
+| Handover queries, and their number in one poll | `GrowthScenarioTest#laterSplitDoesNotNeedTheFormerGroup`, `RepeatedSplitScenarioTest#keyKeepsItsOrderAcrossManySplits` |
+| `HandlerPoolTest`, `HungHandlerTest`: the old owner serves the other keys | `ConsumerMoveScenarioTest#closingMemberKeepsTheKeyOfItsCallDuringAMove`, in which the next owner does |
+| `OffsetSequenceTest`: locks of predecessors and successors in a replay | `#memberOfAChildReplaysItsInheritedMessagesAfterAReset`, `#replayAfterASplitFollowsTheNativeCallOfItsKey` |
+| `TopologyRecoveryTest#groupThatWasDownDuringThePromotionRejoins` | `GroupAdoptionTest#groupThatWasDownDuringThePromotionDeliversWhatItOwes`, which needs an operator's command |
+| Six cases of `PartialSubscriptionScenarioTest` at format version 4 | They run at version 3 in `LegacySubscriptionScenarioTest`. At version 4, a first start needs the controller, and the cases with an isolated group check order and expiry |
+| `SharedTopicOutageScenarioTest`, `FullRoundScenarioTest`: one group's outage stops expiry | The same assertions, with the controller down too |
+| `NodeOperationsTest#rollingRestart…`, `GrowthScenarioTest#moveCompletesWithoutTheController…`: a first start without the controller | The same assertions for an existing subscription. `PartialSubscriptionScenarioTest#onlyCreationAndDeletionNeedTheController` checks the refusal |
+| `SuspensionTest`, `RequestFuzzTest`: requests that brokers no longer serve | The logged command, and the requests of operations |
+
+### As strict or stricter
+
+The checker and `TimerCheckTest` order timers across splits again. `RestoreScenarioTest` accepts no refusal, `RetryIdTest` requires the native id of a consumer's own copy,
+and `FixedSeedsTest` must reach more events, in as many seeds as that takes up to its limit. The tests that lost the mark of an expected failure keep their assertions, except
+`OffsetSequenceTest#broadcastLitePullThatRestartsBeforeItPollsAChildSkipsNothing`, whose old one required its bug's cause. `CodecPropertyTest` lets ten more messages end early, and compares
+`minRetentionMs` in the enclosing ones. Offset bases must rise, instead of having fixed values. `SendHistoryTest` only gained lines. The other changes follow a new name, signature, request or set-up.
