@@ -30,6 +30,10 @@ Fewer polls would change what is tested, so 10,000 seeds need about 14 core-hour
 | [A snapshot transfer from a full disk never finished](bugs/raft-snapshot-starves-on-full-disk.md) | 2 of 300 |
 | [A fired timer was reported as cancelled](bugs/growth-fired-timer-reported-cancelled.md) | Once |
 | [A start at a move's target created no subscription](bugs/growth-start-at-move-target-skips.md) | 1 of 200 |
+| [Repeated moves multiplied the stored calls](bugs/growth-moves-multiply-stored-calls.md) | 1 of 200 |
 | [A corrupt record of an old timer stopped apply](bugs/growth-old-timer-corrupt-record-stalls-apply.md) | 1 of 150 with an upgrade |
 
 With a client that ignores key leases, the overlap check failed 1 of 12 seeds.
+
+The last sweep, from seed 10,000, passed 324 of 324 growth seeds. It had every fix above but that of the stored calls. The one before it passed 191 of 193.
+The goal of 10,000 seeds is not reached.

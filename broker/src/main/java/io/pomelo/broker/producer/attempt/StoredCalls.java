@@ -60,11 +60,13 @@ final class StoredCalls {
         : getEntry(offset);
   }
 
-  /** Passes the calls to {@code visitor}, from the oldest to the newest. */
+  /** Passes the last entry of each call to {@code visitor}, from the oldest to the newest. */
   void visitCalls(BiConsumer<UUID, Entry> visitor) {
     for (long number = Math.max(0, addedCount - MAX_CALLS); number < addedCount; number++) {
       int offset = (int) (number % MAX_CALLS) * ROW_LENGTH;
-      visitor.accept(new UUID(rows[offset], rows[offset + 1]), getEntry(offset));
+      if (rowOffsets.get(getRowKey(offset)) == offset) {
+        visitor.accept(new UUID(rows[offset], rows[offset + 1]), getEntry(offset));
+      }
     }
   }
 
