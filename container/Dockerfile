@@ -1,5 +1,5 @@
 # The image of a node and of the command line. Its build context is the directory that holds the
-# result of bin/package; see docs/containers.md.
+# result of bin/package; see docs/operators/containers.md.
 FROM debian:13-slim AS package
 ARG VERSION
 ADD pomelo-${VERSION}.tar.gz /package/

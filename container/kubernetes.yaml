@@ -1,4 +1,4 @@
-# One secured broker group in three zones. docs/containers.md has the steps.
+# One secured broker group in three zones. docs/operators/containers.md has the steps.
 apiVersion: v1
 kind: Service
 metadata:

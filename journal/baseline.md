@@ -1,7 +1,7 @@
 # Baseline
 
 The tag `baseline` is commit eb21892. Later versions are measured against it, alternately on one machine, with the commands in
-[docs/performance.md](../docs/performance.md).
+[docs/performance.md](../docs/contributors/performance.md).
 
 Most figures were taken on slightly earlier commits. The changes since then are fixes to recovery, compaction and leader
 replacement; on the normal write path they add only a second copy of the sync marker within the same block.

@@ -1,7 +1,7 @@
 # Chaos runs on real processes
 
 The simulator replaces sockets, threads, signals and process start-up, so it cannot show a bug in them, or
-how long a real client waits after a fault. [`bench chaos`](../docs/chaos.md) covers that. All figures are
+how long a real client waits after a fault. [`bench chaos`](../docs/contributors/testing.md#chaos-runs) covers that. All figures are
 single runs on the 32-core machine while other builds and tests used it (load average 27 to 97).
 
 ## Faults that the generator cannot see

@@ -28,7 +28,7 @@ Loopback has no such bandwidth limit, so on one machine the comparison shows onl
 benchmarks/trade-offs default leader-delivery -- flash-sale --rate=200000
 ```
 
-On [separate machines](../docs/performance.md#many-groups), three 4-core nodes served
+On [separate machines](runs-0.1.md#many-groups), three 4-core nodes served
 `plain --saturate --consumer-groups 4 --members 2 --body-size 1KiB --duration 15s`, alternately. No run had a failed send or a violation.
 
 | 8-core generators | From followers, messages/s | From the leader |

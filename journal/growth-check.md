@@ -1,7 +1,7 @@
 # An independent check of splits and moves
 
 A tester who wrote none of the code recorded what native, Remoting and gRPC clients sent and received on real processes, and checked the record against
-[growth.md](../docs/growth.md) and the [guarantees](../docs/guarantees.md). All nodes and clients shared 4 saturated cores, so the runs say little about latency.
+[growth.md](../docs/operators/growth.md) and the [guarantees](../docs/guarantees.md). All nodes and clients shared 4 saturated cores, so the runs say little about latency.
 The product was that of 33cad45b, and of 39f480eb for runs 4 and 5.
 
 ## Promises and results

@@ -3,7 +3,7 @@
 ## Problem
 
 The nodes and each topic's queues were fixed at creation. Queues must split, and move between groups, under load, without copying
-log data, failing a send or reordering a key. [The guide](../docs/growth.md) describes the result.
+log data, failing a send or reordering a key. [The guide](../docs/operators/growth.md) describes the result.
 
 ## Options
 

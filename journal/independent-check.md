@@ -52,7 +52,7 @@ remote.py check run-1 faults.txt         # after copying the bulk-* files to run
 | Nodes recover, members rejoin and open transactions resolve without an operator. | Timeouts of 45 s in `recorder.py`; `cluster health` at the end |
 
 The rules apply to messages from all three clients, at consumers of all three. For the stock RocketMQ client, they follow
-[its documented limits](../docs/rocketmq-compatibility.md#promises):
+[its documented limits](../docs/developers/rocketmq.md#promises):
 
 | Promise | Rule |
 |---|---|
@@ -60,7 +60,7 @@ The rules apply to messages from all three clients, at consumers of all three. F
 | An application's resend can store a second copy. | `stored_twice` allows one copy for each resend, and none for a client's own retry. A copy must not follow a later message of its key: `call_order` |
 | Timers arrive within 5 s. | `late_for_rocketmq` has the native bound |
 
-For the stock gRPC client, they follow [its page](../docs/grpc.md#promises). Every response code but 50400 and 50001 means refused.
+For the stock gRPC client, they follow [its page](../docs/developers/grpc.md#promises). Every response code but 50400 and 50001 means refused.
 `late_for_grpc` has the native bound, without any allowance. A FIFO consumer has the load and the order rules of the native ones. In a run with growth, timers are ordered only within
 their queue.
 
@@ -211,7 +211,7 @@ twice, and lost nothing.
 **3. Compaction under disk pressure is slow (see [compaction.md](compaction.md#slow-passes-under-pressure)).** The first attempt at `rolling_replacement.py` on 13fabb2 failed in `pomelo produce`,
 before any fault. Its error text was not kept. The log shows that copying 120 MB took 9.2 s, in 19 passes about 0.5 s apart, of which
 those inspected took 22 to 125 ms. The probable cause is therefore `DISK_FULL` for the whole 10 s send timeout, a limit that
-[retention.md](../docs/retention.md#limits) states. The script now fills the log with a 60 s timeout.
+[retention.md](../docs/formats/retention-policy.md#limits) states. The script now fills the log with a 60 s timeout.
 
 **4. A RocketMQ timer could fire before a majority of clocks had passed its due time (fixed in 83cf0789).** The adapter stored a message as a plain one
 if its `setDeliverTimeMs` had passed on both the producer's clock and the receiving node's. In schedule B, two such messages arrived about

@@ -1,7 +1,7 @@
 # Late timers without a fault
 
 Two runs broke P4 with no injected fault: one in [timer-restart.md](timer-restart.md), whose delivery fell 4 to 8 s behind, and one of
-the load sweep in [docs/overload.md](../docs/overload.md). Neither recurred by itself, and their machines are gone. Each search found a
+the load sweep in [docs/overload.md](../docs/operators/limits.md#overload). Neither recurred by itself, and their machines are gone. Each search found a
 defect, but neither defect is proven to be the cause of its run.
 
 ## Delivery behind full connections

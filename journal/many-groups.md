@@ -1,6 +1,6 @@
 # Many groups
 
-The final figures are in [performance.md](../docs/performance.md#many-groups). Runs are single unless a count is given.
+The final figures are in [performance.md](runs-0.1.md#many-groups). Runs are single unless a count is given.
 
 ## Idle nodes
 

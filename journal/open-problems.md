@@ -1,55 +1,49 @@
 # Open problems
 
-The state of 0.4.0, which is not released. "By reading" marks what no run has confirmed. Independent models reproduced 147 bugs in 0.2.0, and over 100 more
-while those were being fixed. [runs-0.2.md](runs-0.2.md) has the speed of 0.2.0, including its unexplained stalls at high rates, and [fix-costs.md](fix-costs.md) what the fixes cost.
+The state of 0.4.0, which is not released. "By reading" marks what no run has confirmed. [class-a-audit.md](class-a-audit.md) has the state of each loss and wrong answer of 0.3.0,
+and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads. No speed work has been done on this version.
 
-## Splits and moves are not in this tree yet
+## Losses and wrong answers that may have a fix
 
-Atomic splits, whole-shard moves and key leases are built on the branch `shards`. It cannot be released before stored seals are converted, so this tree still seals.
-The branch is the second parent of the last commit named "Keep the history of the branch shards", which takes none of its files. Its `journal/shards.md` has the design, and
-`shard-placement.md`, `queue-splits.md`, `queue-history.md`, `shard-moves.md`, `key-leases.md`, `remoting-growth.md` and `seal-migration.md` each end with their remaining work.
+| Case | State |
+|---|---|
+| A dead letter that is [redelivered](stock-redelivery.md) to a stopped native group with a retry topic, or to clients of 0.3, can overlap its key | An expected failure; no attempt |
+| [A search by `KEYS`](bugs/remoting-key-search-omits-messages.md) is incomplete beyond 15 s of scanning | It says so, but the Java client hides that for an empty result. No index was tried; no expected-failure test |
+| References from before format version 4 [have no checksum](bugs/storage-stale-block-served-as-another-message.md) | Until they expire. No test, and no rewrite was tried |
+| A partial start of several topics at the latest can skip 500 ms ([subscriptions](subscription-metadata.md)) | By reading; no test |
+| A Remoting lite-pull application that commits single queues can skip a child at a restart ([splits](remoting-growth.md)) | No expected-failure test |
+| A Remoting retry [has no subscription](bugs/remoting-retry-without-subscription.md) while the controller is down, and could expire | By reading |
+| A backward seek, a reconnection and a reset within one report interval; a pull consumer's partial replay ([positions](remoting-positions.md)) | By reading; no tests |
+| During the conversion of seals: a reader of 0.3.0 can reorder a key, a stopped reader can apply a stale offset to a reused queue number, and a dead-letter queue keeps gaps ([gather](seal-gather.md), [merge](seal-migration.md)) | By reading; no tests |
+| `timer count` counts moved timers twice for some seconds after a move | Seen; no test |
 
-**Do not merge that commit into the branch in the usual way, which would revert the branch.** Continue like this:
+## Unfinished
 
-```sh
-keep=$(git log -1 --format=%H --grep='^Keep the history of the branch shards' main)
-git switch -C shards "$keep^2"
-git merge "$keep^1"          # everything before that commit
-git merge -s ours "$keep"    # after this, merges in both directions work as usual
-git merge main
-```
-
-The full suite has never run on the branch, and nothing there is timed. Its last growth sweep passed 58 of 60 seeds. In order:
-
-1. Convert stored seals. The design and a fixture with three generations exist; the conversion does not.
-2. Losses and wrong answers: a broadcast lite-pull consumer can skip a child's messages; growth seed 17 delivered a recalled timer, but passes since the fix of untracked recalls; a Remoting consumer may skip an addressed redelivery;
-   Remoting's lookup by id does not follow a move; a group that is added after a topic's deletion lacks that name's offset base.
-3. Failures at the last runs: `findMessages` during a move, `storage verify` in growth seed 44, `FieldParityTest`, `SelfAssignmentTest`, and seed 353 of `MoveFaultTest`.
-   Growth seed 5 stalls, probably because nothing resolves a sibling's offsets in a split dead-letter queue. A change to `MessageCounter` and `DeadLetterBacklog` failed its own test, and is not committed.
-4. Never run: an independent test on real processes, `GrowthCommandTest`, 0.3.0's clients against a move, and T20. The checker does not detect overlapping calls of a key.
-5. No replaced test has had a second reader. The limit on a metadata delta for 333 groups rose from 1 KB to 192 KB, and a fault of `broker-election-restarts-silent-lease` was moved by 200 ms so that it still fails.
-6. Design limits to reconsider: a freeze defers all sends of the source group, and a Remoting queue keeps the broker name of the group that created it.
-7. `HandlerPoolTest#batchThatSwallowsTheInterrupt…` timed out once there and passed alone. Its cause is unknown.
-
-## Not started
-
-- A Remoting consumer's position as replicated state (the branch has a design, `remoting-positions.md`), and models of the stock consumers in the simulator.
-- Subscriptions as controller metadata; resets, dead-letter moves and node replacements as controller operations; `cluster adopt-group`.
-- The shorter manual in three folders. `witness` and `compaction` keep their names, because the user docs show them.
+- **Splits and moves.** A freeze still delays all firing and decisions of the source. A Remoting queue's sends pass the group that created it. One small `benchmarks/growth add-group` on saturated cores had 9 late timers,
+  and a target that reported a stalled disk after each activation. That benchmark has native clients only. No random seed starts from sealed data, and no gRPC client or RocketMQ producer has run through a conversion.
+  Code that serves unconverted seals remains outside `broker.migration`. Each of the [design's files](shards.md) ends with its remaining work.
+- **The simulator** runs stock consumers only in one scenario test, without locks or seeks, and starts no node replacement. The goals of 5,000 seeds with connectors and 10,000 with growth are not reached; see [the checks](#checks-of-this-version).
+- **[Operations](controller-operations.md)** cannot be cancelled. A replacement keeps the node id, so a spare will have to take the lost one. `cluster restart` and `adopt-group` run in the command line.
+- **Self-healing** has `cluster restart`, a reader's start and seek, and the console's fixes. Not started: the node registry, spares, five replicas, a controller that follows zones, `finalize-upgrade`, `cluster config`,
+  reads by zone, members that share a queue, pausing, the metrics by topic, a subscription's own backlog policy, the stable address for stock clients, and the late timers below. The restart of 24 groups is not timed.
+- **The manual** has 36,000 words outside docs/formats. About 20,000 more moved into docs/formats as specifications, and others into `--help`, Javadoc and [runs-0.1.md](runs-0.1.md), so the total fell far less.
+  Its guides have not been followed by a new user since.
+- **[Weaker tests](test-changes.md)** that a second reader has listed remain so. That a split reorders a selector's messages has no test.
 
 ## Costs and gaps of 0.4.0
 
-- **Unmeasured costs.** Half messages and Remoting timers of stock clients take a second commit; single runs on a busy machine [lost up to half](send-attempts.md#results-and-cost) of their rate. Throughput on a
-  full disk may fall, because compaction now copies small histories. References are a quarter larger. 40,000 stock sends a second are shown only in the simulator.
+- **Unmeasured costs.** Half messages and Remoting timers of stock clients take a second commit; single runs on a busy machine [lost up to half](send-attempts.md#results-and-cost) of their rate. So do sends that overtake
+  one of their key. Throughput on a full disk may fall, because compaction now copies small histories. References are a quarter larger. 40,000 stock sends a second are shown only in the simulator.
 - The recall of a Remoting timer that was sent below format version 4 cancels it, but fails as unknown. An added group is at version 3 until all its members have reported.
 - Dead space is reclaimed before history only while live data is below half of the capacity. The default `memory-budget` assumes one node on a host.
 - `message get`, `message find` and `timer list` fail with `STORAGE_FAILURE` at a damaged record, and try no other replica.
 - `ScheduleCrashTest` runs only format versions 1 and 2. `StateDigest` compares the section `deletion-pass`, which it lists as local. Some checks of versions below 3 remain, because the simulator writes old data with them.
-- [Independent runs](stock-send-check.md) of stock sends covered Remoting 5.5.1 only: not gRPC, batches, growth or a full `send_attempts` share.
-- Run once on 846cabda: `.ci/run` (4,712 passed, 46 skipped), `demo`, 30 s of `flash-sale` at 29,200/s without a violation or a failed send, and 400 new seeds without growth, which passed.
-  Of 15 reproducers, 13 passed. The harness of `storage-stale-block-served-as-another-message` failed as on 0.3.0, and that of `storage-compacted-read-error-never-repaired` lacked a file or program.
-- Not run on this tree: the other 132 reproducers, `check-back-storm`, `timer-burst`, further growth seeds, and a second reading of the changes to `CodecPropertyTest`, `PartialRestoreTest` and `SendHistoryTest`.
-- Due: an independent run of the Spring fixes and of 846cabda, and four more passes of `.ci/run` in a row. The second reading in [test-changes.md](test-changes.md) was brief, and ran no test. It does not name `ResetFaultScenarioTest`, `SplitResetScenarioTest` or `SendAttemptTest`, which lost lines.
+- [Independent runs](stock-send-check.md) of stock sends covered Remoting 5.5.1 only. Those of [splits and moves](growth-check.md) and of [positions and operations](operations-check.md) list what they omitted.
+  None has run the conversion of seals, the Spring fixes, or the fixes of what those runs found.
+
+## Checks of this version
+
+No check of the final commit is recorded yet.
 
 ## Open bugs
 
@@ -60,12 +54,8 @@ Each has a test that is expected to fail, unless its row says otherwise.
 | [rollback-without-witness-loses-entries](bugs/rollback-without-witness-loses-entries.md) | No fix exists; its file has the proof |
 | [retried-stock-send-stored-twice](bugs/retried-stock-send-stored-twice.md) | A duplicate; its file has the proof |
 | [grpc-stale-fifo-copies](bugs/grpc-stale-fifo-copies.md) | Partly fixed |
-| [remoting-growth-reorders-selectors-and-broadcasts](bugs/remoting-growth-reorders-selectors-and-broadcasts.md) | Fixed for orderly broadcast consumers; selectors have no fix |
-| [growth-commit-order-waits-after-split](bugs/growth-commit-order-waits-after-split.md) | Fixed for splits; open after a failed attempt for moves |
-| [growth-timer-overlaps-key-across-seal](bugs/growth-timer-overlaps-key-across-seal.md) | Partly fixed, and a further attempt failed |
-| [core-redelivery-overlaps-key-in-drop-topic](bugs/core-redelivery-overlaps-key-in-drop-topic.md) | Partly fixed, and a further attempt failed |
-| [growth-open-transaction-exhausts-quota](bugs/growth-open-transaction-exhausts-quota.md) | Partly fixed |
-| [remoting-open-transaction-blocks-other-keys](bugs/remoting-open-transaction-blocks-other-keys.md) | Partly fixed; its file shows why the rest has no fix |
+| [remoting-growth-reorders-selectors-and-broadcasts](bugs/remoting-growth-reorders-selectors-and-broadcasts.md) | Fixed, except that a changed queue count reorders selectors, which has no fix and no test |
+| [core-redelivery-overlaps-key-in-drop-topic](bugs/core-redelivery-overlaps-key-in-drop-topic.md) | Fixed for running groups |
 | [remoting-timers-wait-for-route-query](bugs/remoting-timers-wait-for-route-query.md) | Partly fixed |
 | [remoting-new-queues-wait-for-rebalance](bugs/remoting-new-queues-wait-for-rebalance.md) | Partly fixed; shares the test of the previous bug |
 | [grpc-simple-consumer-waits-for-silent-node](bugs/grpc-simple-consumer-waits-for-silent-node.md) | Partly fixed |
@@ -73,32 +63,24 @@ Each has a test that is expected to fail, unless its row says otherwise.
 | [outside-remoting-vip-channel-fails](bugs/outside-remoting-vip-channel-fails.md) | Fixed for producers; open after a failed attempt for consumers |
 | [remoting-lite-pull-commit-ignored-after-replay](bugs/remoting-lite-pull-commit-ignored-after-replay.md) | Partly fixed |
 | [broker-election-restarts-silent-lease](bugs/broker-election-restarts-silent-lease.md) | Partly fixed, and a further attempt failed |
-| [broker-outage-stalls-shared-topics](bugs/broker-outage-stalls-shared-topics.md) | Open after a failed attempt |
-| [client-slow-call-idles-moving-queue](bugs/client-slow-call-idles-moving-queue.md) | Open after failed attempts |
 | [broker-timers-late-after-cold-restart](bugs/broker-timers-late-after-cold-restart.md) | Open without an attempt. Its test covers only the log's replay |
 | [remoting-offset-range-below-base-omits-messages](bugs/remoting-offset-range-below-base-omits-messages.md) | Partly fixed |
-| [growth-successor-expires-before-predecessor](bugs/growth-successor-expires-before-predecessor.md) | Fixed for expiry by age; no attempt for expiry by size or for space |
 | [grpc-transaction-delivered-twice](bugs/grpc-transaction-delivered-twice.md) | A duplicate after a lost acknowledgement; no fix exists for Node.js, and for other clients it is a trade-off |
-| [remoting-delayed-send-stored-late](bugs/remoting-delayed-send-stored-late.md) | Its file has the proof for interrupted sends, and for those with under 0.1 s left. One run with default settings met it; the cause there is inferred |
+| [remoting-delayed-send-stored-late](bugs/remoting-delayed-send-stored-late.md) | Its file has the proof for interrupted sends |
 | [broker-slow-consumers-delay-other-timers](bugs/broker-slow-consumers-delay-other-timers.md) | Partly fixed; no attempt at the rest |
 | [core-btrfs-start-fails-after-reserve](bugs/core-btrfs-start-fails-after-reserve.md) | The start waits for space. No expected-failure test |
 | [security-peer-handshakes-slow-replica](bugs/security-peer-handshakes-slow-replica.md) | Partly fixed; no attempt at the rest |
 | [storage-stale-block-served-as-another-message](bugs/storage-stale-block-served-as-another-message.md) | Fixed from format version 4. Older references have no checksum; no expected-failure test |
 | [restore-added-group-acknowledges-lost-sends](bugs/restore-added-group-acknowledges-lost-sends.md) | Partly fixed; no fix exists for a group that reaches no restored node |
-| [grpc-retry-across-move-stored-twice](bugs/grpc-retry-across-move-stored-twice.md) | Open after a failed attempt. Lookups by call id are left to try |
-| [remoting-earlier-reset-undoes-seek](bugs/remoting-earlier-reset-undoes-seek.md) | Partly fixed |
 | [grpc-partly-isolated-node-keeps-simple-consumer](bugs/grpc-partly-isolated-node-keeps-simple-consumer.md) | Open after a failed attempt |
 | [remoting-key-search-omits-messages](bugs/remoting-key-search-omits-messages.md) | An incomplete result is marked, but an empty one cannot be. No index of `KEYS`; no expected-failure test |
-| [remoting-dead-letter-add-leaves-queue-blocked](bugs/remoting-dead-letter-add-leaves-queue-blocked.md) | Partly fixed |
-| [remoting-after-native-leaves-gap](bugs/remoting-after-native-leaves-gap.md) | Partly fixed, for push consumers; shares the test of the previous bug. Its case of pull consumers has no test |
-| [restore-predecessor-replay-has-gap](bugs/restore-predecessor-replay-has-gap.md) | Open without an attempt |
 | [grpc-fifo-slow-on-one-key](bugs/grpc-fifo-slow-on-one-key.md) | Open without an attempt |
-| [retry-changes-id-between-client-kinds](bugs/retry-changes-id-between-client-kinds.md) | Open without an attempt |
-| [growth-generations-expire-one-by-one](bugs/growth-generations-expire-one-by-one.md) | Open without an attempt |
+| [recovery-backup-fails-beside-operations](bugs/recovery-backup-fails-beside-operations.md) | New in 0.4.0; no attempt. By reading, no log is followed while the cut waits for a pause of the controller |
+| [growth-move-sends-whole-topics](bugs/growth-move-sends-whole-topics.md) | New in 0.4.0; no attempt |
 
 ## Fixed, with a remaining case
 
-The first case passes. The bug's file names a further one, mostly by reading, that has no test.
+As of 0.3.0. [The audit](class-a-audit.md) has the present state of the further cases that are losses or wrong answers.
 
 [broker-copied-start-skips-under-skew](bugs/broker-copied-start-skips-under-skew.md),
 [broker-deleted-topic-keeps-disk-space](bugs/broker-deleted-topic-keeps-disk-space.md),
@@ -143,7 +125,9 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 | W7, W8 | Checks after a seal and of long replays; untested cases | `compare-peers` is strict for Pomelo, migration scenarios run in CI, and the checker finds gaps in timers' replays. Not tried: replays beyond 8.4 million messages, and timers' order across queues |
 | C1 to C20, L1 to L39 | Contradictions and caveats in the documents | Sorted in [caveats.md](caveats.md) |
 
-## Unconfirmed
+## The leads of 0.3.0
+
+[unconfirmed-leads.md](unconfirmed-leads.md) has what became of these.
 
 - U2, U4 to U9, U11, U13, U14, U16, U17, U19 and U20, and parts of U1, U3, U10 and U12, were reproduced, and are among the named bugs. A retry that passes a later filter (U3) is intended.
   The recursion of U12, and U18, were removed by reading.
@@ -188,7 +172,23 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 
 ## Fixed
 
-In 0.4.0: [history-recalled-timer-delivered](bugs/history-recalled-timer-delivered.md),
+In 0.4.0: [growth-commit-order-waits-after-split](bugs/growth-commit-order-waits-after-split.md),
+[growth-timer-overlaps-key-across-seal](bugs/growth-timer-overlaps-key-across-seal.md),
+[growth-open-transaction-exhausts-quota](bugs/growth-open-transaction-exhausts-quota.md),
+[remoting-open-transaction-blocks-other-keys](bugs/remoting-open-transaction-blocks-other-keys.md),
+[broker-outage-stalls-shared-topics](bugs/broker-outage-stalls-shared-topics.md),
+[client-slow-call-idles-moving-queue](bugs/client-slow-call-idles-moving-queue.md),
+[growth-successor-expires-before-predecessor](bugs/growth-successor-expires-before-predecessor.md),
+[grpc-retry-across-move-stored-twice](bugs/grpc-retry-across-move-stored-twice.md),
+[remoting-earlier-reset-undoes-seek](bugs/remoting-earlier-reset-undoes-seek.md),
+[remoting-dead-letter-add-leaves-queue-blocked](bugs/remoting-dead-letter-add-leaves-queue-blocked.md),
+[remoting-after-native-leaves-gap](bugs/remoting-after-native-leaves-gap.md),
+[restore-predecessor-replay-has-gap](bugs/restore-predecessor-replay-has-gap.md),
+[retry-changes-id-between-client-kinds](bugs/retry-changes-id-between-client-kinds.md),
+[growth-generations-expire-one-by-one](bugs/growth-generations-expire-one-by-one.md),
+[recovery-promotion-drops-added-group](bugs/recovery-promotion-drops-added-group.md),
+[inspection-damaged-header-hides-message](bugs/inspection-damaged-header-hides-message.md),
+[history-recalled-timer-delivered](bugs/history-recalled-timer-delivered.md),
 [security-trial-restore-drops-authentication](bugs/security-trial-restore-drops-authentication.md),
 [remoting-recalled-forwarded-timer-delivered](bugs/remoting-recalled-forwarded-timer-delivered.md),
 [remoting-recall-times-out-beside-burst](bugs/remoting-recall-times-out-beside-burst.md),

@@ -31,7 +31,7 @@ one machine needed five times the CPU time of another for a message. Without a f
 | `flash-sale-overload --body-size=256B`, one core a node | 47, 5, 37 | Goodput 125, 180 and 141%. Acknowledged to handler p99 258, 499 and 185 ms. Timers at most 0.8 s. The light client had no failure, but a p99 of 922, 125 and 5,833 ms; the high ones come from the first window |
 | `halved-disks`, from 200 MiB/s at 50,000/s | 42, 7 | Light p99 108 and 111 ms. Timers at most 0.5 s. The slowest machine missed the start time |
 | The same from 120 MiB/s at 60,000/s, one core a node | 50, 45 | Light p99 132 ms in one run. In the other, goodput was 10,545/s and **9,979 light sends failed**: an equal share of 51 producers was then about half of its rate. The slowest machine missed the start time |
-| `load-sweep` | 0 to 44 | See the plots in [docs/overload.md](../docs/overload.md) |
+| `load-sweep` | 0 to 44 | See the plots in [docs/overload.md](../docs/operators/limits.md#overload) |
 | `compaction` | 2 to 53 | Mean log sync without and with compaction: 3.1 and 4.8, 3.8 and 2.6, 3.6 and 6.0 ms. Four of the six runs could not carry the rate, so this is inconclusive |
 | `slow-consumers` | 34, 3, 53 | No machine carried the rate. Two runs failed for late timers, all in the slow group itself |
 | `ramp --rate=7000` | 4, 6, 42 | p99 32, 622 and 4,350 ms; none was within its limits |

@@ -1,7 +1,7 @@
 # Running and tuning RocketMQ and Kafka
 
 A ratio means little unless the peer runs the same workload under the same checker, at its best settings.
-[docs/peers.md](../docs/peers.md) has the resulting commands.
+[docs/peers.md](../docs/contributors/benchmarks.md#rocketmq-and-kafka) has the resulting commands.
 
 Except under [Side by side](#side-by-side), all figures are single runs of 2 to 10 s a step
 on a 32-core virtual machine, with four pinned cores for each broker and one shared disk.
@@ -103,7 +103,7 @@ taskset -c 12-31 bin/pomelo bench run ARGUMENTS --drain-timeout 4s --ledger-dire
 
 Pomelo's cluster was started as in baseline.md. "Seconds" gives `--warm-up` and `--duration`. Latencies are
 in milliseconds, with one p99 for each 10 s window. No run had a counted violation, and only one had failed
-sends. The brokers differ in [durability](../docs/peers.md#durability-and-order).
+sends. The brokers differ in [durability](../docs/contributors/benchmarks.md#durability-and-order).
 
 | Write and fdatasync on A | 4 KiB p50 | 64 KiB p50 | 1 MiB throughput |
 |---|---|---|---|
@@ -165,7 +165,7 @@ settings was not searched between 300,000/s and 500,000/s, nor on an uncontended
 ### Saturation
 
 The arguments are `plain --saturate --body-size SIZE --queues COUNT`. Kafka with fsync has the broker and
-producer settings of [docs/peers.md](../docs/peers.md#settings-for-each-comparison).
+producer settings of [docs/peers.md](../docs/contributors/benchmarks.md#rocketmq-and-kafka).
 
 | Instance | Broker | Body | Queues | Seconds | Sustained/s |
 |---|---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 Stock RocketMQ clients assign queues themselves, pull each queue separately, decide transactions one-way, and have no
 sequence numbers. The adapter has to keep the four promises for them without a second copy of any broker logic.
-[docs/rocketmq-compatibility.md](../docs/rocketmq-compatibility.md) describes the result. Client behavior was read from the
+[docs/rocketmq-compatibility.md](../docs/developers/rocketmq.md) describes the result. Client behavior was read from the
 sources at the tags `rocketmq-all-5.5.1` and `rocketmq-all-4.9.8`.
 
 ## Design
@@ -59,7 +59,7 @@ Only the chosen options were built.
 
 Each row is one run of `bin/peers series 'rocketmq plain --queues Q --rate R --warm-up W --duration 10s'` on an otherwise idle
 machine: client 5.5.1, unbatched messages of 512 bytes, and three nodes with four cores each. `W` was at least 15 s, or 2 to 3 s for
-the later steps of a 64-queue series. RocketMQ ran as in [peers](../docs/peers.md), with its RocksDB store for 30,000 queues.
+the later steps of a 64-queue series. RocketMQ ran as in [peers](../docs/contributors/benchmarks.md#rocketmq-and-kafka), with its RocksDB store for 30,000 queues.
 
 | Queues | Messages/s | Acknowledgement p99 of Pomelo, ms | Of RocketMQ, ms |
 |---|---|---|---|

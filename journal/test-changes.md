@@ -121,7 +121,7 @@ A model that wrote none of these changes compared each test with its version on 
 
 The rule allowed a send with the default timeout to fail only if it overlapped a period without a majority or a leader. It flagged 16 sends
 that were refused with `PREDECESSOR_REJECTED` just after an election. The promises allow those: P2 forbids storing a send before an earlier
-one of its key that the application may send again, and [the producer's documentation](../docs/producers.md#order) states the refusal.
+one of its key that the application may send again, and [the producer's documentation](../docs/developers/producers.md#order) states the refusal.
 
 The new rule excuses a further send only if all of this holds: it was *refused*, with that code; an earlier send of the same producer, topic
 and key failed and is itself excused; and it was called before that send's result. The other messages of its transaction fail with it. Five
@@ -183,7 +183,7 @@ earlier versions. It read them and ran none. The history checker lost no line.
 | `SplitResetScenarioTest`: replay (new in 0.3.0) | Waits for the move that follows the split before it plans the reset | The same assertions, but **narrower**: no case has a split alone. `resetChangesNothingIfACallDoesNotReturn` begins right after a split, but completes no replay |
 | Reproducer: [stale block](bugs/storage-stale-block-served-as-another-message.md) | Restores a block's previous zeros if no block held a rolled-back message | The same verdict, and it prefers the original fault. **Weaker guard**: it shows that the first segment is gone, but not that the zeros are in a recycled one. `SegmentFaultTest` checks the erasure |
 | Reproducer: reset to the latest before an upgrade | Accepts the refusal "needs format version 3" | As strict: its description allowed a refusal, any replay still fails, and the control must succeed |
-| `BackpressureTest` | An interrupted send must succeed and keep the interrupt status, instead of being refused | As strict. The old expectation contradicted [producers.md](../docs/producers.md) |
+| `BackpressureTest` | An interrupted send must succeed and keep the interrupt status, instead of being refused | As strict. The old expectation contradicted [producers.md](../docs/developers/producers.md) |
 | `ConsoleOutageTest` | Expects "at least" before partial sums | Stricter: the same numbers, and two more assertions |
 | `VersionNegotiationTest` | The current version instead of 2 | As strict: the group begins at the current version, which is now 3 |
 | `BroadcastSequenceTest` | Fills a queue before the split that seals it | As strict: the same queues and assertions |

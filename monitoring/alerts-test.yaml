@@ -17,7 +17,7 @@ tests:
           - exp_labels: {severity: warning, job: "pomelo", instance: "a:7403"}
             exp_annotations:
               summary: The node at a:7403 does not answer scrapes.
-              runbook: docs/runbooks.md#pomelonodedown
+              runbook: docs/operators/runbooks.md#pomelonodedown
 
   - interval: 1m
     input_series:
@@ -31,7 +31,7 @@ tests:
           - exp_labels: {severity: warning, node_id: "0"}
             exp_annotations:
               summary: Node 0 cannot serve clients.
-              runbook: docs/runbooks.md#pomelonodenotready
+              runbook: docs/operators/runbooks.md#pomelonodenotready
 
   - interval: 1m
     input_series:
@@ -46,7 +46,7 @@ tests:
           - exp_labels: {severity: critical, job: "pomelo", group_id: "0"}
             exp_annotations:
               summary: Group 0 has no leader, and refuses sends.
-              runbook: docs/runbooks.md#pomelogroupwithoutleader
+              runbook: docs/operators/runbooks.md#pomelogroupwithoutleader
 
   - interval: 1m
     input_series:
@@ -61,7 +61,7 @@ tests:
           - exp_labels: {severity: critical, job: "pomelo"}
             exp_annotations:
               summary: No node of pomelo answers scrapes.
-              runbook: docs/runbooks.md#pomeloclusterdown
+              runbook: docs/operators/runbooks.md#pomeloclusterdown
 
   - interval: 1m
     input_series:
@@ -75,7 +75,7 @@ tests:
           - exp_labels: {severity: warning, job: "pomelo"}
             exp_annotations:
               summary: The controller has no leader, so topics and groups cannot change.
-              runbook: docs/runbooks.md#pomelocontrollerwithoutleader
+              runbook: docs/operators/runbooks.md#pomelocontrollerwithoutleader
 
   - interval: 1m
     input_series:
@@ -89,7 +89,7 @@ tests:
           - exp_labels: {severity: warning, job: "pomelo", group_id: "0"}
             exp_annotations:
               summary: Group 0 has had over 5 elections in 15 minutes.
-              runbook: docs/runbooks.md#pomelofrequentelections
+              runbook: docs/operators/runbooks.md#pomelofrequentelections
 
   - interval: 1m
     input_series:
@@ -103,7 +103,7 @@ tests:
           - exp_labels: {severity: warning, node_id: "0", cause: "replica_lagging"}
             exp_annotations:
               summary: A follower of node 0 is behind.
-              runbook: docs/runbooks.md#pomeloreplicalagging
+              runbook: docs/operators/runbooks.md#pomeloreplicalagging
 
   - interval: 1m
     input_series:
@@ -117,7 +117,7 @@ tests:
           - exp_labels: {severity: critical, node_id: "0", cause: "data_damaged"}
             exp_annotations:
               summary: Node 0 has not repaired its damaged files.
-              runbook: docs/runbooks.md#pomelodatadamaged
+              runbook: docs/operators/runbooks.md#pomelodatadamaged
 
   - interval: 1m
     input_series:
@@ -131,7 +131,7 @@ tests:
           - exp_labels: {severity: warning, node_id: "0", cause: "subscriptions_not_copied"}
             exp_annotations:
               summary: Node 0 cannot confirm its subscriptions, so shared topics do not expire.
-              runbook: docs/runbooks.md#pomelosubscriptionsnotcopied
+              runbook: docs/operators/runbooks.md#pomelosubscriptionsnotcopied
 
   - interval: 1m
     input_series:
@@ -144,7 +144,7 @@ tests:
           - exp_labels: {severity: warning, node_id: "0", cause: "history_expired_early"}
             exp_annotations:
               summary: Node 0 deletes acknowledged messages before their retention ends.
-              runbook: docs/runbooks.md#pomelohistoryexpiredearly
+              runbook: docs/operators/runbooks.md#pomelohistoryexpiredearly
 
   - interval: 1m
     input_series:
@@ -159,7 +159,7 @@ tests:
           - exp_labels: {severity: critical, node_id: "0", reason: "disk_full"}
             exp_annotations:
               summary: Node 0 refuses sends with disk_full.
-              runbook: docs/runbooks.md#pomelosendsrefused
+              runbook: docs/operators/runbooks.md#pomelosendsrefused
 
   - interval: 1m
     input_series:
@@ -177,7 +177,7 @@ tests:
           - exp_labels: {severity: warning, node_id: "0"}
             exp_annotations:
               summary: The acknowledgement p99 of node 0 is above 20 ms.
-              runbook: docs/runbooks.md#pomeloslowacknowledgements
+              runbook: docs/operators/runbooks.md#pomeloslowacknowledgements
 
   - interval: 1m
     input_series:
@@ -195,7 +195,7 @@ tests:
           - exp_labels: {severity: warning, node_id: "0"}
             exp_annotations:
               summary: The fsync p99 of node 0 is above 50 ms.
-              runbook: docs/runbooks.md#pomeloslowfsync
+              runbook: docs/operators/runbooks.md#pomeloslowfsync
 
   - interval: 1m
     input_series:
@@ -211,7 +211,7 @@ tests:
           - exp_labels: {severity: warning, node_id: "0"}
             exp_annotations:
               summary: Node 0 uses over 85% of its disk capacity; sends stop at 90%.
-              runbook: docs/runbooks.md#pomelodiskfilling
+              runbook: docs/operators/runbooks.md#pomelodiskfilling
 
   - interval: 1m
     input_series:
@@ -225,7 +225,7 @@ tests:
           - exp_labels: {severity: warning, node_id: "0", follower: "1"}
             exp_annotations:
               summary: The clocks of nodes 0 and 1 differ by over 1 s.
-              runbook: docs/runbooks.md#pomeloclockskew
+              runbook: docs/operators/runbooks.md#pomeloclockskew
 
   - interval: 1m
     input_series:
@@ -240,7 +240,7 @@ tests:
           - exp_labels: {severity: warning, job: "pomelo", consumer_group: "stock"}
             exp_annotations:
               summary: Consumer group stock is over 100,000 messages behind, and its lag grows.
-              runbook: docs/runbooks.md#pomeloconsumerlaggrowing
+              runbook: docs/operators/runbooks.md#pomeloconsumerlaggrowing
 
   - interval: 1m
     input_series:
@@ -258,7 +258,7 @@ tests:
           - exp_labels: {severity: warning, job: "pomelo", consumer_group: "stock"}
             exp_annotations:
               summary: Consumer group stock has unacknowledged messages and no members.
-              runbook: docs/runbooks.md#pomeloconsumergroupstopped
+              runbook: docs/operators/runbooks.md#pomeloconsumergroupstopped
 
   - interval: 1m
     input_series:
@@ -273,7 +273,7 @@ tests:
           - exp_labels: {severity: warning, job: "pomelo", consumer_group: "stock"}
             exp_annotations:
               summary: A failing handler blocks keys of consumer group stock.
-              runbook: docs/runbooks.md#pomelokeysblocked
+              runbook: docs/operators/runbooks.md#pomelokeysblocked
 
   - interval: 1m
     input_series:
@@ -287,7 +287,7 @@ tests:
           - exp_labels: {severity: warning, job: "pomelo", group_id: "0"}
             exp_annotations:
               summary: A transaction in group 0 has been open for over 5 minutes.
-              runbook: docs/runbooks.md#pomelotransactionunresolved
+              runbook: docs/operators/runbooks.md#pomelotransactionunresolved
 
   - interval: 1m
     input_series:
@@ -301,7 +301,7 @@ tests:
           - exp_labels: {severity: critical, job: "pomelo", group_id: "0"}
             exp_annotations:
               summary: Timers of group 0 fire over 5 s late.
-              runbook: docs/runbooks.md#pomelotimerslate
+              runbook: docs/operators/runbooks.md#pomelotimerslate
 
   - interval: 1m
     input_series:
@@ -316,7 +316,7 @@ tests:
           - exp_labels: {severity: warning, job: "pomelo", consumer_group: "stock"}
             exp_annotations:
               summary: Consumer group stock has unresolved dead letters.
-              runbook: docs/runbooks.md#pomelodeadlettersunresolved
+              runbook: docs/operators/runbooks.md#pomelodeadlettersunresolved
       - {alertname: PomeloDeadLettersUnresolved, eval_time: 11m}
 
   - interval: 1m
@@ -331,7 +331,7 @@ tests:
           - exp_labels: {severity: warning, job: "pomelo", node_id: "0"}
             exp_annotations:
               summary: The certificate of node 0 expires within 30 days.
-              runbook: docs/runbooks.md#pomelocertificateexpiring
+              runbook: docs/operators/runbooks.md#pomelocertificateexpiring
       - {alertname: PomeloCertificateExpiring, eval_time: 3m}
 
   - interval: 1m
@@ -346,7 +346,7 @@ tests:
           - exp_labels: {severity: critical, node_id: "0", cause: "data_lost"}
             exp_annotations:
               summary: The group of node 0 has lost acknowledged messages.
-              runbook: docs/runbooks.md#pomelovolumerolledback
+              runbook: docs/operators/runbooks.md#pomelovolumerolledback
 
   - interval: 1m
     input_series:
@@ -360,7 +360,7 @@ tests:
           - exp_labels: {severity: warning, job: "pomelo", group_id: "0"}
             exp_annotations:
               summary: Group 0 has had over 5 elections in 15 minutes.
-              runbook: docs/runbooks.md#pomelofrequentelections
+              runbook: docs/operators/runbooks.md#pomelofrequentelections
 
   # Group 0 is down, and group 1 was removed from the scrape configuration.
   - interval: 1m
@@ -376,4 +376,4 @@ tests:
           - exp_labels: {severity: critical, job: "pomelo", group_id: "0"}
             exp_annotations:
               summary: Group 0 has no leader, and refuses sends.
-              runbook: docs/runbooks.md#pomelogroupwithoutleader
+              runbook: docs/operators/runbooks.md#pomelogroupwithoutleader

@@ -1,4 +1,4 @@
-# Prometheus alert rules; docs/runbooks.md has a section for each.
+# Prometheus alert rules; docs/operators/runbooks.md has a section for each.
 # Give each cluster a scrape job of its own, whose name starts with "pomelo".
 groups:
   - name: pomelo
@@ -9,7 +9,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node at {{ $labels.instance }} does not answer scrapes.
-          runbook: docs/runbooks.md#pomelonodedown
+          runbook: docs/operators/runbooks.md#pomelonodedown
 
       - alert: PomeloNodeNotReady
         expr: pomelo_node_ready == 0
@@ -17,7 +17,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.node_id }} cannot serve clients.
-          runbook: docs/runbooks.md#pomelonodenotready
+          runbook: docs/operators/runbooks.md#pomelonodenotready
 
       - alert: PomeloGroupWithoutLeader
         # A node that is down has no series, so its last one counts as 0 while it is a target.
@@ -30,7 +30,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Group {{ $labels.group_id }} has no leader, and refuses sends.
-          runbook: docs/runbooks.md#pomelogroupwithoutleader
+          runbook: docs/operators/runbooks.md#pomelogroupwithoutleader
 
       - alert: PomeloClusterDown
         expr: max by (job) (up{job=~"pomelo.*"}) == 0
@@ -38,7 +38,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No node of {{ $labels.job }} answers scrapes.
-          runbook: docs/runbooks.md#pomeloclusterdown
+          runbook: docs/operators/runbooks.md#pomeloclusterdown
 
       - alert: PomeloControllerWithoutLeader
         expr: max by (job) (pomelo_controller_is_leader) == 0
@@ -46,7 +46,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The controller has no leader, so topics and groups cannot change.
-          runbook: docs/runbooks.md#pomelocontrollerwithoutleader
+          runbook: docs/operators/runbooks.md#pomelocontrollerwithoutleader
 
       - alert: PomeloFrequentElections
         # A restore raises the term by far more than elections can.
@@ -56,7 +56,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Group {{ $labels.group_id }} has had over 5 elections in 15 minutes.
-          runbook: docs/runbooks.md#pomelofrequentelections
+          runbook: docs/operators/runbooks.md#pomelofrequentelections
 
       - alert: PomeloReplicaLagging
         expr: pomelo_health_issues{cause="replica_lagging"} > 0
@@ -64,7 +64,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A follower of node {{ $labels.node_id }} is behind.
-          runbook: docs/runbooks.md#pomeloreplicalagging
+          runbook: docs/operators/runbooks.md#pomeloreplicalagging
 
       - alert: PomeloDataDamaged
         expr: pomelo_health_issues{cause="data_damaged"} > 0
@@ -72,7 +72,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Node {{ $labels.node_id }} has not repaired its damaged files.
-          runbook: docs/runbooks.md#pomelodatadamaged
+          runbook: docs/operators/runbooks.md#pomelodatadamaged
 
       - alert: PomeloSubscriptionsNotCopied
         expr: pomelo_health_issues{cause="subscriptions_not_copied"} > 0
@@ -80,14 +80,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.node_id }} cannot confirm its subscriptions, so shared topics do not expire.
-          runbook: docs/runbooks.md#pomelosubscriptionsnotcopied
+          runbook: docs/operators/runbooks.md#pomelosubscriptionsnotcopied
 
       - alert: PomeloVolumeRolledBack
         expr: pomelo_health_issues{cause=~"data_lost|log_diverged"} > 0
         labels: {severity: critical}
         annotations:
           summary: The group of node {{ $labels.node_id }} has lost acknowledged messages.
-          runbook: docs/runbooks.md#pomelovolumerolledback
+          runbook: docs/operators/runbooks.md#pomelovolumerolledback
 
       - alert: PomeloSendsRefused
         expr: rate(pomelo_refused_messages_total{reason=~"overloaded|disk_full|backlog_quota_exceeded|key_backlog_full"}[2m]) > 0
@@ -95,7 +95,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Node {{ $labels.node_id }} refuses sends with {{ $labels.reason }}.
-          runbook: docs/runbooks.md#pomelosendsrefused
+          runbook: docs/operators/runbooks.md#pomelosendsrefused
 
       - alert: PomeloSlowAcknowledgements
         expr: histogram_quantile(0.99, rate(pomelo_acknowledgement_latency_seconds_bucket[2m])) > 0.02
@@ -103,7 +103,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The acknowledgement p99 of node {{ $labels.node_id }} is above 20 ms.
-          runbook: docs/runbooks.md#pomeloslowacknowledgements
+          runbook: docs/operators/runbooks.md#pomeloslowacknowledgements
 
       - alert: PomeloSlowFsync
         expr: histogram_quantile(0.99, rate(pomelo_fsync_latency_seconds_bucket[2m])) > 0.05
@@ -111,7 +111,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The fsync p99 of node {{ $labels.node_id }} is above 50 ms.
-          runbook: docs/runbooks.md#pomeloslowfsync
+          runbook: docs/operators/runbooks.md#pomeloslowfsync
 
       - alert: PomeloHistoryExpiredEarly
         expr: pomelo_health_issues{cause="history_expired_early"} > 0
@@ -119,7 +119,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.node_id }} deletes acknowledged messages before their retention ends.
-          runbook: docs/runbooks.md#pomelohistoryexpiredearly
+          runbook: docs/operators/runbooks.md#pomelohistoryexpiredearly
 
       - alert: PomeloDiskFilling
         expr: pomelo_disk_used_bytes / pomelo_disk_capacity_bytes > 0.85
@@ -127,7 +127,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.node_id }} uses over 85% of its disk capacity; sends stop at 90%.
-          runbook: docs/runbooks.md#pomelodiskfilling
+          runbook: docs/operators/runbooks.md#pomelodiskfilling
 
       - alert: PomeloClockSkew
         expr: abs(pomelo_clock_skew_seconds) > 1
@@ -135,7 +135,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The clocks of nodes {{ $labels.node_id }} and {{ $labels.follower }} differ by over 1 s.
-          runbook: docs/runbooks.md#pomeloclockskew
+          runbook: docs/operators/runbooks.md#pomeloclockskew
 
       - alert: PomeloConsumerLagGrowing
         expr: >-
@@ -146,7 +146,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Consumer group {{ $labels.consumer_group }} is over 100,000 messages behind, and its lag grows.
-          runbook: docs/runbooks.md#pomeloconsumerlaggrowing
+          runbook: docs/operators/runbooks.md#pomeloconsumerlaggrowing
 
       # %OPERATOR% marks resolved dead letters, and never has members.
       - alert: PomeloConsumerGroupStopped
@@ -157,7 +157,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Consumer group {{ $labels.consumer_group }} has unacknowledged messages and no members.
-          runbook: docs/runbooks.md#pomeloconsumergroupstopped
+          runbook: docs/operators/runbooks.md#pomeloconsumergroupstopped
 
       - alert: PomeloKeysBlocked
         expr: sum by (job, consumer_group) (pomelo_consumer_blocked_keys) > 0
@@ -165,7 +165,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A failing handler blocks keys of consumer group {{ $labels.consumer_group }}.
-          runbook: docs/runbooks.md#pomelokeysblocked
+          runbook: docs/operators/runbooks.md#pomelokeysblocked
 
       - alert: PomeloDeadLettersUnresolved
         expr: sum by (job, consumer_group) (pomelo_unresolved_dead_letters) > 0
@@ -173,14 +173,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Consumer group {{ $labels.consumer_group }} has unresolved dead letters.
-          runbook: docs/runbooks.md#pomelodeadlettersunresolved
+          runbook: docs/operators/runbooks.md#pomelodeadlettersunresolved
 
       - alert: PomeloTransactionUnresolved
         expr: max by (job, group_id) (pomelo_oldest_transaction_age_seconds) > 300
         labels: {severity: warning}
         annotations:
           summary: A transaction in group {{ $labels.group_id }} has been open for over 5 minutes.
-          runbook: docs/runbooks.md#pomelotransactionunresolved
+          runbook: docs/operators/runbooks.md#pomelotransactionunresolved
 
       - alert: PomeloTimersLate
         expr: max by (job, group_id) (pomelo_timer_lateness_seconds) > 5
@@ -188,11 +188,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Timers of group {{ $labels.group_id }} fire over 5 s late.
-          runbook: docs/runbooks.md#pomelotimerslate
+          runbook: docs/operators/runbooks.md#pomelotimerslate
 
       - alert: PomeloCertificateExpiring
         expr: min by (job, node_id) (pomelo_certificate_validity_seconds) < 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: The certificate of node {{ $labels.node_id }} expires within 30 days.
-          runbook: docs/runbooks.md#pomelocertificateexpiring
+          runbook: docs/operators/runbooks.md#pomelocertificateexpiring

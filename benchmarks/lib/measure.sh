@@ -1,5 +1,5 @@
 # Sourced by the benchmark scripts. Each measure_* function starts a new pinned cluster, runs one
-# workload, prints a summary and deletes the cluster. docs/benchmark-cases.md lists the variables.
+# workload, prints a summary and deletes the cluster. docs/contributors/benchmarks.md lists the variables.
 benchmark_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 pomelo=$benchmark_directory/../bin/pomelo
 
@@ -136,7 +136,7 @@ start_cluster() {
 }
 
 # Usage: limit_disks MIB_PER_S
-# Writes each node's disk-limit file (docs/chaos.md).
+# Writes each node's disk-limit file (docs/contributors/testing.md).
 limit_disks() {
   local node_id directory
   for ((node_id = 0; node_id < 3 * GROUP_COUNT; node_id++)); do

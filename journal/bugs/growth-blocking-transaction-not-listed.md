@@ -8,4 +8,4 @@
 - **Test:** `SplitTransactionScenarioTest#waitingCountIncludesTheSuccessors`.
 - **Elsewhere:** The console uses the same listing. `message find` still calls the message `visible`, which it is for unordered consumers.
 - **Cost:** A few searches for each held key.
-- **No bug:** The searches need the permission to consume the topic. Without it, the count omits the successors, as [documented](../../docs/cli.md#transaction).
+- **No bug:** The searches need the permission to consume the topic. Without it, the count omits the successors, as [documented](../../docs/operators/cli.md#transaction).

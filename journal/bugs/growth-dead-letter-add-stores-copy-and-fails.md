@@ -9,7 +9,7 @@
 - **Second case:** A commit that reached the limit between the check and the acknowledgement left one listed copy. The command now discards that copy,
   unless an attempt to acknowledge may have taken effect; its error then names the copy. `#deadLetterThatIsRefusedAfterItsCheckIsNotListed` failed
   without this with "Expecting empty but was".
-- **No bug:** The following cases are [documented](../../docs/cli.md#dead-letter) refusals or duplicates, which at-least-once delivery allows.
+- **No bug:** The following cases are [documented](../../docs/operators/cli.md#dead-letter) refusals or duplicates, which at-least-once delivery allows.
   The command is still refused at the limit, and names the message to resolve first. A consumer of the dead-letter topic receives the
   discarded copy. By reading, `redeliver` and `--republish` have the same race if a second operator, or the broker group's memory, takes the last
   range meanwhile. Their copy cannot be withdrawn, and acknowledging first could lose it, so their error says that a delivered letter may still be listed.

@@ -23,7 +23,7 @@
 
 Three nodes and 20 or 30 push consumers shared four cores of a loaded machine. The consumers' starts were spread over one route interval, and a timer fell
 due every 0.2 s. A cell has the range of the consumers' largest delays in one run. "Stalled" consumers still lacked timers after at least 70 s.
-The recommended settings are those of [the client settings](../../docs/rocketmq-compatibility.md#client-settings).
+The recommended settings are those of [the client settings](../../docs/developers/rocketmq.md#client-settings).
 
 | Leader | Client | Settings, consumers | Before | After |
 |---|---|---|---|---|

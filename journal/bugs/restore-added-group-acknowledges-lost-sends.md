@@ -14,7 +14,7 @@
   now asks the first group every second (`ExclusionProbe`), and serves as a leader only after the first answers. That needs no log entry, so it also holds below format version 3.
   `PartialRestoreTest#groupThatTheBackupLacksAcknowledgesNothingDuringAnOutageOfTheController` failed without it; see also `ExclusionProbeTest`.
 - **No fix exists** while the group reaches no node that has begun the new restore generation. It then has the same files, and gets the same answers, as during an outage of the other nodes,
-  in which it [must serve](../../docs/operations.md#without-the-controller). It learns of the restore within a second of reaching such a node.
+  in which it [must serve](../../docs/operators/operations.md#without-the-controller). It learns of the restore within a second of reaching such a node.
   `PartialRestoreTest#groupThatTheBackupLacksAcknowledgesNothingWithoutARestoredNode` shows that case, and is expected to fail.
 - **Cost:** An empty form of the metadata command, and a checkpoint section. Three small requests per second from each node of an added group. While two nodes of the first group are silent,
   such a node serves as a leader only 3 s after its start.

@@ -36,7 +36,10 @@ class MessageFuzzTest {
                 Codec.encodeValue((Encodable) new ValueGenerator(1).generateValue(codec.type())));
   }
 
-  /** The leader logs a request as it encodes it, so apply must be able to decode that encoding. */
+  /**
+   * Input: bytes, for every codec. They are refused, or their encoding decodes to the same value.
+   * The leader logs a request as it encodes it, so apply must be able to decode that encoding.
+   */
   @MethodSource("listMessages")
   @FuzzTest
   void decodeMessage(byte[] input) {
@@ -78,6 +81,10 @@ class MessageFuzzTest {
                     }));
   }
 
+  /**
+   * Input: a peer message. It is refused or decodes; a snapshot names no file outside its
+   * directory.
+   */
   @MethodSource("listPeerMessages")
   @FuzzTest
   void decodePeerMessage(byte[] input) {
@@ -110,6 +117,9 @@ class MessageFuzzTest {
         Codec.encodeValue(target -> Lz4Codec.getJavaCodec().tryCompress(content, target)));
   }
 
+  /**
+   * Input: a compressed frame body. It is refused without a leak, or expands to its stated size.
+   */
   @MethodSource("listCompressedBodies")
   @FuzzTest
   void decompressBody(byte[] input) {
@@ -141,7 +151,10 @@ class MessageFuzzTest {
                     }));
   }
 
-  /** Consumers read a record that the broker has accepted without checking it again. */
+  /**
+   * Input: a {@code PRODUCE} body. Every accessor works on a record that passes validation.
+   * Consumers read a record that the broker has accepted without checking it again.
+   */
   @MethodSource("listRecords")
   @FuzzTest
   void readRecords(byte[] input) {

@@ -55,6 +55,11 @@ class MetadataFileFuzzTest {
     mutator = new FileMutator(fileSystem);
   }
 
+  /**
+   * Input: edits and truncations of valid files, with or without recomputed checksums. Only an
+   * {@code IOException} is thrown, and no file stays open. With the original checksums, no wrong
+   * content is returned.
+   */
   @MethodSource("io.pomelo.fuzz.FileMutator#listInputs")
   @FuzzTest
   void recoverMetadata(byte[] input) throws IOException {

@@ -83,7 +83,11 @@ class RemotingFuzzTest {
                         encodeRequest(format, "105&topic=orders"))));
   }
 
-  /** Whatever bytes one client sends, in whatever pieces, another client is still served. */
+  /**
+   * Input: a RocketMQ client's byte stream, for a real adapter and broker. Another connection is
+   * still served. Whatever bytes one client sends, in whatever pieces, another client is still
+   * served.
+   */
   @MethodSource("listStreams")
   @FuzzTest
   void parseFrames(byte[] input) {
@@ -103,7 +107,11 @@ class RemotingFuzzTest {
     }
   }
 
-  /** Every well-formed frame gets one response, whatever its fields and body. */
+  /**
+   * Input: up to 16 RocketMQ requests with any fields, bodies and SQL filters. Each gets one
+   * response, and none an internal error. Every well-formed frame gets one response, whatever its
+   * fields and body.
+   */
   @MethodSource("listScripts")
   @FuzzTest
   void serveRequests(byte[] input) {

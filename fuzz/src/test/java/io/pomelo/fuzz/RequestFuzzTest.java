@@ -81,6 +81,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** An exception in apply or poll would stop all replicas of a group, again at every replay. */
 class RequestFuzzTest {
+  /**
+   * Input: up to 32 requests, clock steps, checkpoints and restarts, for a real broker and
+   * controller. Nothing throws. Every request is answered. No step allocates 128 MiB. Replay and
+   * checkpoints restore the state. Another client's session, transaction, timer and stream still
+   * work.
+   */
   @MethodSource("listScripts")
   @FuzzTest
   void dispatchRequests(byte[] input) {

@@ -24,7 +24,7 @@ class OrderFlowTest extends GrpcScenario {
 
   @Test
   void documentedExampleRuns() throws Exception {
-    String page = Files.readString(Path.of("../docs/grpc.md"));
+    String page = Files.readString(Path.of("../docs/developers/grpc.md"));
     for (String line :
         extractBlock(page, "sh")
             .lines()

@@ -42,6 +42,11 @@ class ManyQueuesTest {
 
   @TempDir Path directory;
 
+  /**
+   * Nodes with 30,000 written queues are killed, and start with their recovery files uncached.
+   * Expected: at most 1,024 descriptors and under 3,000 mappings; replay starts at the checkpoint;
+   * all messages are delivered.
+   */
   @Test
   void f14ThirtyThousandQueuesStayWithinProcessLimitsAndReplayOnlyFromTheCheckpoint()
       throws Exception {

@@ -39,7 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MonitoringTest {
   private static final Path MONITORING_DIRECTORY = Path.of("..", "monitoring");
-  private static final Path DOCS_DIRECTORY = Path.of("..", "docs");
+  private static final Path DOCS_DIRECTORY = Path.of("..", "docs", "operators");
 
   private static StuckOrderCluster fixture;
 

@@ -16,7 +16,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Leads an operator through the steps of docs/migration.md. */
+/** Leads an operator through the steps of docs/operators/migration.md. */
 @Command(
     name = "migrate-from-rocketmq",
     sortOptions = false,

@@ -1,6 +1,6 @@
 /**
  * Raft consensus over the commit log. {@link io.pomelo.raft.Replica} is the entry point, and
- * docs/replication.md describes the protocol.
+ * docs/formats/replication-protocol.md describes the protocol.
  */
 @NullMarked
 package io.pomelo.raft;

@@ -15,6 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/**
+ * The leader's disk stalls for 60 s; a timer is cancelled meanwhile. Expected: sends resume within
+ * 2 s. Timers fire once and on time, the cancelled one never. No consumer loses its membership.
+ */
 class DiskFaultTest extends ThreeNodeTestBase {
   @Test
   void f05LeaderWithStalledDiskIsReplacedAndRejoinsAsFollower() {
@@ -88,6 +92,10 @@ class DiskFaultTest extends ThreeNodeTestBase {
     fixture.assertLeaderStableFor(group.awaitLeader(), 10_000);
   }
 
+  /**
+   * A bit flips inside one replica's log, and elections follow. Expected: the entry is repaired
+   * from a peer; no replica truncates.
+   */
   @Test
   void f11ReplicaWithFlippedBitVotesByItsMarkerAndIsRepaired() throws IOException {
     long position = commitWithoutOtherFollower();
@@ -101,6 +109,10 @@ class DiskFaultTest extends ThreeNodeTestBase {
     assertThat(transferLeadership(follower.getNodeId())).isTrue();
   }
 
+  /**
+   * The start of a replica's newest segment is zeroed, and it starts first. Expected: it does not
+   * lead until it is repaired.
+   */
   @Test
   void f13ReplicaWithZeroedSegmentStartCannotLead() throws IOException {
     long position = commitWithoutOtherFollower();

@@ -54,6 +54,10 @@ class ElectionTest extends ThreeNodeTestBase {
     fixture.awaitOtherLeader(leader, 1800);
   }
 
+  /**
+   * The link between the leader and one follower is blocked for 20 s. Expected: the term does not
+   * change; sends stay within their limit.
+   */
   @Test
   void f04BlockedLinkToOneFollowerLeavesLeadershipStable() {
     group.getNetwork().blockLink(leader.getNodeId(), follower.getNodeId());
@@ -209,6 +213,10 @@ class ElectionTest extends ThreeNodeTestBase {
     leader.stop();
   }
 
+  /**
+   * Leadership is transferred to a follower that lags by more than the replication window.
+   * Expected: the transfer fails; sends stay within their limit.
+   */
   @Test
   void f07TransferToLaggingFollowerIsRefusedWhileCommitsContinue() {
     follower.getExecutors().logWriter.setPaused(true);

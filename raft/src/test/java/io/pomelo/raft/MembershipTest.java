@@ -8,6 +8,10 @@ import io.pomelo.raft.simulation.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
+/**
+ * Of the two nodes with an entry, one is erased and one stops. Expected: no leader until the
+ * stopped node returns; the erased one is then rebuilt and votes.
+ */
 class MembershipTest extends ThreeNodeTestBase {
   @Test
   void f06ErasedFollowerNeverHelpsElectLeaderWithoutData() {

@@ -123,6 +123,10 @@ class ReplicationTest extends ThreeNodeTestBase {
         .isBetween(window, window + 4 * Blocks.SIZE);
   }
 
+  /**
+   * All nodes lose power at the instant of an acknowledgement, ten times. Expected: every
+   * acknowledged message is delivered.
+   */
   @ParameterizedTest
   @MethodSource("listSeeds")
   void f01PowerLossOnAllReplicasLosesNoAppliedCommand(long seed) {
@@ -136,6 +140,10 @@ class ReplicationTest extends ThreeNodeTestBase {
     fixture.assertConvergence();
   }
 
+  /**
+   * A follower syncs an entry and loses power; the leader dies before it has announced the commit.
+   * Expected: that follower is elected, and the message is delivered.
+   */
   @Test
   void f02EntrySurvivesFollowerRestartAndLeaderKillBeforeCommitIsAnnounced() {
     fixture.setLoadEnabled(false);

@@ -1,6 +1,6 @@
 /**
  * Runs a whole cluster and its clients from one seed, on one thread, in virtual time. See
- * docs/testing.md.
+ * docs/contributors/testing.md.
  */
 @NullMarked
 package io.pomelo.simulation;

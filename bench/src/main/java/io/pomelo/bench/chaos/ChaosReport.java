@@ -7,7 +7,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
- * The result of a chaos run; docs/chaos.md defines each field.
+ * The result of a chaos run; docs/contributors/testing.md defines each field.
  *
  * @param failures failed recoveries, progress checks and storage verifications
  * @param load the generator's report, with the violations

@@ -8,8 +8,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of a run; docs/benchmark.md defines each field. Rates and latencies cover the measured
- * period. Counts cover the whole run, so a failure in the warm-up or the drain is not hidden.
+ * The result of a run; docs/contributors/benchmarks.md defines each field. Rates and latencies
+ * cover the measured period. Counts cover the whole run, so a failure in the warm-up or the drain
+ * is not hidden.
  *
  * @param errors failures of the run other than failed sends and violations
  * @param limitFailures the reasons why the run is not within limits

@@ -2,7 +2,10 @@ package io.pomelo.bench.workload;
 
 import java.util.List;
 
-/** The faults that a {@link FaultSchedule} can name. docs/chaos.md describes their effects. */
+/**
+ * The faults that a {@link FaultSchedule} can name. docs/contributors/testing.md describes their
+ * effects.
+ */
 public enum FaultKind {
   KILL,
   STOP,

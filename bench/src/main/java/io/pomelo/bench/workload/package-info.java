@@ -1,4 +1,7 @@
-/** Workload definitions and their YAML files. The keys are documented in docs/benchmark.md. */
+/**
+ * Workload definitions and their YAML files. The keys are documented in
+ * docs/contributors/benchmarks.md.
+ */
 @NullMarked
 package io.pomelo.bench.workload;
 

@@ -39,6 +39,10 @@ class RepairScenarioTest {
   private final SimulatedNode<Broker> leader = group.awaitLeader();
   private final SimulatedNode<Broker> follower = brokers.findFollower();
 
+  /**
+   * A follower loses a queue's newest index file, then becomes leader. Expected: it restores the
+   * file; no consumer sees a gap.
+   */
   @Test
   void f10FollowerWithoutItsNewestIndexFileRebuildsItAndLeads() throws IOException {
     follower.stop();
@@ -52,6 +56,10 @@ class RepairScenarioTest {
     fixture.assertNothingLost();
   }
 
+  /**
+   * A bit flips inside one replica's log, and elections follow. Expected: the entry is repaired
+   * from a peer; no replica truncates.
+   */
   @Test
   void f11FlippedLogBitSurvivesElectionsAndIsRepairedWithoutTruncation() throws IOException {
     damageFile(follower, StoredFile.OLD_SEGMENT, FileDamage.FLIPPED_BIT);
@@ -71,6 +79,10 @@ class RepairScenarioTest {
     fixture.assertNothingLost();
   }
 
+  /**
+   * The start of a replica's newest segment is zeroed, and it starts first. Expected: it does not
+   * lead until it is repaired.
+   */
   @Test
   void f13ReplicaWithAZeroedSegmentStartLeadsOnlyAfterItsRepair() throws IOException {
     group.getNodes().forEach(SimulatedNode::stop);

@@ -72,6 +72,10 @@ class CompactionScenarioTest {
                 .allMatch(node -> BrokerGroup.listCompactedFiles(node).isEmpty()));
   }
 
+  /**
+   * No producer answers for a transaction until retention has deleted its segment. Expected: the
+   * message stays hidden, and is delivered intact after a commit.
+   */
   @Test
   void f21HalfMessageStaysHiddenBeyondRetentionAndIsDeliveredOnceConfirmed() {
     long transaction = producer.prepare(TestMessage.of(orders, "a", "created"));
@@ -93,6 +97,10 @@ class CompactionScenarioTest {
     brokers.assertBodies(orders, List.of("created", "paid"));
   }
 
+  /**
+   * A timer is due after retention has deleted its segment. Expected: it arrives intact; disk use
+   * stays within the budget.
+   */
   @Test
   void f27TimerBeyondRetentionArrivesIntactAfterItsSegmentIsDeleted() {
     long position = sendTimer("timer", MONTH);

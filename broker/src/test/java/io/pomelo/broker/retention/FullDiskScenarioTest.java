@@ -26,6 +26,10 @@ class FullDiskScenarioTest {
           "orders", TopicConfig.DEFAULT.withBacklogQuota(Long.MAX_VALUE, BacklogPolicy.REFUSE));
   private final TestSubscription stock = new TestSubscription(brokers, orders, "stock");
 
+  /**
+   * Another program fills all three disks, then frees them. Expected: sends get {@code DISK_FULL},
+   * reads work, and sends resume without a restart.
+   */
   @Test
   void f15FullDisksRefuseOnlySendsAndResumeWithoutRestart() {
     sendBody("stored");
@@ -49,6 +53,10 @@ class FullDiskScenarioTest {
     brokers.assertBodies(orders, List.of("stored", "half", "timer", "resumed"));
   }
 
+  /**
+   * The leader's disk fills, and it restarts while the disk is full. Expected: the others continue;
+   * nothing is deleted.
+   */
   @Test
   void f16LeaderRestartsOnItsFullDiskAndDeletesNothingWhileTheOthersContinue() {
     sendBody("before");

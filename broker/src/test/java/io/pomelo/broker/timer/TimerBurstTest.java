@@ -17,6 +17,11 @@ final class TimerBurstTest {
 
   @AutoClose private final TimerFixture timers = new TimerFixture();
 
+  /**
+   * 125,000 timers fall due in one second, among 250,000. On one broker: among 2.5 million, and 3
+   * million due. Expected: all within 5 s; sends continue, in the simulation within twice their
+   * limit.
+   */
   @ParameterizedTest
   @CsvSource({"2375000, 125000", "0, 3000000"})
   void f22BurstIsVisibleWithinFiveSecondsWhileSendsContinue(int laterCount, int burstCount) {

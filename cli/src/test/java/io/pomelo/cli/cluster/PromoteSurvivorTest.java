@@ -26,7 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows the steps of docs/disaster-recovery.md. */
+/** Follows the steps of docs/operators/recovery.md. */
 class PromoteSurvivorTest {
   @TempDir Path directory;
 

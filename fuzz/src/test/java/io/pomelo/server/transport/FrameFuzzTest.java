@@ -35,7 +35,10 @@ class FrameFuzzTest {
         .map(frame -> ByteBufUtil.getBytes(Unpooled.copiedBuffer(frame, frame)));
   }
 
-  /** The requests and errors of a byte stream must not depend on how the network divides it. */
+  /**
+   * Input: a client's byte stream. The responses do not depend on how reads divide the stream. The
+   * requests and errors of a byte stream must not depend on how the network divides it.
+   */
   @MethodSource("listStreams")
   @FuzzTest
   void splitFrames(byte[] input) {

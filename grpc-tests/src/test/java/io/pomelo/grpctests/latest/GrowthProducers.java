@@ -124,7 +124,7 @@ final class GrowthProducers implements AutoCloseable {
             "grpc", new GrpcProtocol());
   }
 
-  /** Applies the settings that docs/rocketmq-compatibility.md recommends. */
+  /** Applies the settings that docs/developers/rocketmq.md recommends. */
   static void configureRemotingClient(ClientConfig client, LocalCluster cluster) {
     client.setNamesrvAddr(GrpcTarget.listAddresses(cluster).replace(',', ';'));
     client.setInstanceName(UUID.randomUUID().toString());

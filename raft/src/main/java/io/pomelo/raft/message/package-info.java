@@ -1,4 +1,7 @@
-/** The messages between the replicas of a group. docs/replication.md gives their byte layout. */
+/**
+ * The messages between the replicas of a group. docs/formats/replication-protocol.md gives their
+ * byte layout.
+ */
 @NullMarked
 package io.pomelo.raft.message;
 

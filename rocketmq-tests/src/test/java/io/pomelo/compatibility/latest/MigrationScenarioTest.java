@@ -68,7 +68,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Follows docs/migration.md from two masters of a real RocketMQ to two broker groups. */
+/** Follows docs/operators/migration.md from two masters of a real RocketMQ to two broker groups. */
 @SuppressWarnings("deprecation") // The pull consumer and the producer's internals
 class MigrationScenarioTest extends Scenario {
   private static final long TIMEOUT_MS = TIMEOUT.toMillis();

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.Isolated;
 
-/** Follows docs/migration.md from a real RocketMQ to a cluster of two broker groups. */
+/** Follows docs/operators/migration.md from a real RocketMQ to a cluster of two broker groups. */
 @Isolated
 @EnabledIfSystemProperty(
     named = "rocketmq.real",

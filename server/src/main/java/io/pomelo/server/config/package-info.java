@@ -1,4 +1,4 @@
-/** A node's settings and their sources. docs/configuration.md is the reference. */
+/** A node's settings and their sources. docs/operators/configuration.md is the reference. */
 @NullMarked
 package io.pomelo.server.config;
 

@@ -14,7 +14,7 @@ class ConfigurationReferenceTest {
   @Test
   void tableListsEverySettingAndNoOtherKey() throws IOException {
     List<String> documentedKeys =
-        Files.readAllLines(Path.of("../docs/configuration.md")).stream()
+        Files.readAllLines(Path.of("../docs/operators/configuration.md")).stream()
             .dropWhile(line -> !line.startsWith("| Key |"))
             .takeWhile(line -> line.startsWith("|"))
             .flatMap(

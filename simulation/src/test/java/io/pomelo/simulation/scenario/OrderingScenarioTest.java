@@ -28,6 +28,10 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class OrderingScenarioTest {
+  /**
+   * The first of a key's pipelined batches gets a retryable error. Expected: its successors are not
+   * stored; after the retry, all arrive in order.
+   */
   @Test
   void f29PipelinedSendsAreNotStoredBeforeARefusedPredecessor() {
     Scenario scenario = new Scenario();
@@ -61,6 +65,10 @@ class OrderingScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * A consumer holds messages 0 to 9, a second one joins, 10 to 19 arrive, and the first closes.
+   * Expected: the second receives 0 to 19 in order.
+   */
   @Test
   void f30SuccessorStartsAtTheFirstUnacknowledgedMessage() {
     Scenario scenario = new Scenario();
@@ -81,6 +89,10 @@ class OrderingScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * A consumer with prefetched messages is paused past its lease and a leader change. Expected: it
+   * handles none of them; its commit and fetch get {@code UNKNOWN_MEMBER}.
+   */
   @Test
   void f31ConsumerPausedPastItsLeaseIsFencedAndDropsItsPrefetchedMessages() {
     Scenario scenario = new Scenario();
@@ -127,6 +139,10 @@ class OrderingScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * The group of a key with a backlog is down. Expected: the key's sends wait or are refused, and
+   * never go to another group; order holds.
+   */
   @Test
   void f32KeyOfAnUnavailableGroupIsRefusedAndNeverMoves() {
     Scenario scenario = new Scenario(2);

@@ -31,6 +31,10 @@ class RecoveryScenarioTest {
 
   private final Scenario scenario = new Scenario();
 
+  /**
+   * All nodes lose power at four steps of a checkpoint of 30,000 queues. Expected: one index entry
+   * per message, none beyond the durable log.
+   */
   @Test
   void f08PowerLossDuringACheckpointOf30000QueuesLeavesOneEntryPerMessage() {
     ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 30_000);
@@ -57,6 +61,10 @@ class RecoveryScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * Nodes are killed at 20 random I/O calls. Expected: offsets, transactions, timers and consumer
+   * progress are equal on all replicas.
+   */
   @Test
   void f09RepeatedKillsUnderLoadLeaveIdenticalState() {
     SteadySender sender = new SteadySender(scenario);
@@ -80,6 +88,10 @@ class RecoveryScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * All nodes lose power while a checkpoint saves consumer and timer progress. Expected: they start
+   * unaided with every committed offset; no timer fires twice.
+   */
   @Test
   void f12PowerLossWhileProgressIsSavedKeepsCommittedOffsets() {
     Map<Integer, Long> committedOffsets = new TreeMap<>();

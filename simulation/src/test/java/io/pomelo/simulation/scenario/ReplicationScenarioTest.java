@@ -30,6 +30,10 @@ class ReplicationScenarioTest {
   private final Machine follower = scenario.listFollowers().getFirst();
   private final Machine otherFollower = scenario.listFollowers().getLast();
 
+  /**
+   * All nodes lose power at the instant of an acknowledgement, ten times. Expected: every
+   * acknowledged message is delivered.
+   */
   @Test
   void f01PowerLossOfAllReplicasLosesNoAcknowledgedSend() {
     SteadySender sender = new SteadySender(scenario);
@@ -51,6 +55,10 @@ class ReplicationScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * A follower syncs an entry and loses power; the leader dies before it has announced the commit.
+   * Expected: that follower is elected, and the message is delivered.
+   */
   @Test
   void f02EntrySurvivesFollowerRestartAndLeaderKillBeforeItsCommitIsAnnounced() {
     topic.sendBodies(List.of("earlier"));
@@ -74,6 +82,10 @@ class ReplicationScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * Nodes are paused and killed at random while a producer pipelines one key. Expected: each
+   * message is stored once, at one offset.
+   */
   @Test
   void f03RetriesUnderPausesAndKillsStoreOneCopyAtOneOffset() {
     SteadySender sender = new SteadySender(scenario);
@@ -96,6 +108,10 @@ class ReplicationScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * The link between the leader and one follower is blocked for 20 s. Expected: the term does not
+   * change; sends stay within their limit.
+   */
   @Test
   void f04BlockedLinkToOneFollowerChangesNeitherLeaderNorLatency() {
     long term = getReplica(leader).getStatus().term();
@@ -112,6 +128,11 @@ class ReplicationScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * The leader's disk stalls for 60 s; a timer is cancelled meanwhile. Expected: sends resume
+   * within 2 s. Timers fire once and on time, the cancelled one never. No consumer loses its
+   * membership.
+   */
   @Test
   void f05LeaderWithAStalledDiskFiresNoTimerAndRevokesNoConsumer() {
     RecordingConsumer consumer = topic.startConsumer();
@@ -141,6 +162,10 @@ class ReplicationScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * Of the two nodes with an entry, one is erased and one stops. Expected: no leader until the
+   * stopped node returns; the erased one is then rebuilt and votes.
+   */
   @Test
   void f06ErasedReplicaHelpsElectNoLeaderAndIsRebuilt() {
     Runnable restartOtherFollower = stopNode(otherFollower);
@@ -173,6 +198,10 @@ class ReplicationScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * Leadership is transferred to a follower that lags by more than the replication window.
+   * Expected: the transfer fails; sends stay within their limit.
+   */
   @Test
   void f07TransferToALaggingFollowerIsRefusedWhileSendsContinue() {
     Runnable restoreDisk = follower.getDisk().delayTasks(4 * Kernel.SECOND);

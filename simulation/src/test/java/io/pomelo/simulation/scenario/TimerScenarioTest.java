@@ -22,6 +22,11 @@ class TimerScenarioTest {
   /** The start of a bucket that is 3 to 4 s ahead. */
   private final long dueMs = (scenario.kernel.getWallTimeMs() / 1000 + 4) * 1000;
 
+  /**
+   * 125,000 timers fall due in one second, among 250,000. On one broker: among 2.5 million, and 3
+   * million due. Expected: all within 5 s; sends continue, in the simulation within twice their
+   * limit.
+   */
   @Test
   void f22BurstAmongPendingTimersArrivesOnTimeAndDelaysNoSend() {
     ScriptedTopic pending = new ScriptedTopic(scenario, "pending", 1);
@@ -37,6 +42,10 @@ class TimerScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * One timer is due in each millisecond of two adjacent buckets. Expected: none enters its queue
+   * early on any replica.
+   */
   @Test
   void f23NoTimerAroundABucketBoundaryIsVisibleEarly() {
     topic.sendTimers(listBodies(0, 2000), dueMs - 1000, 2000);
@@ -52,6 +61,10 @@ class TimerScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * The leader loses power after firing half of 50,000 timers. Expected: each arrives once, within
+   * 5 s.
+   */
   @Test
   void f24LeaderKilledHalfwayThroughABucketFiresEachTimerOnce() {
     List<String> bodies = listBodies(0, 50_000);
@@ -74,6 +87,10 @@ class TimerScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * Two nodes stop 10 ms before timers fall due, for two minutes. Expected: all arrive, within 5 s
+   * of the restart.
+   */
   @Test
   void f25TimersThatFallDueWithoutAMajorityArriveLateButIntact() {
     topic.sendTimers(listBodies(0, 1000), dueMs, 60_000);
@@ -91,6 +108,10 @@ class TimerScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * An isolated leader appends timers, a successor overwrites them, and the first leads again.
+   * Expected: only the committed timers fire, on time.
+   */
   @Test
   void f26TruncatedTimersNeverFireWhenTheirLeaderReturns() {
     ScriptedClient isolatedClient = new ScriptedClient(scenario);
@@ -127,6 +148,10 @@ class TimerScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * The leader's clock steps 10 minutes ahead, is corrected, then steps 10 minutes back. Expected:
+   * no timer is early or late; the leader logs both skews.
+   */
   @Test
   void f28StepsOfTheLeadersClockFireNoTimerEarlyAndAreReported() {
     String warning = "broker of node " + leader.getConfig().nodeId() + " detects clock skew";

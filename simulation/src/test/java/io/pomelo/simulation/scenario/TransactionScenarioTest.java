@@ -28,6 +28,10 @@ class TransactionScenarioTest {
   private final ScriptedClient operator = new ScriptedClient(scenario);
   private final AdminClient admin = operator.client.newAdminClient();
 
+  /**
+   * Two clients commit one transaction at once, and one does again after a leader change. Expected:
+   * all calls succeed; one copy is delivered.
+   */
   @Test
   void f17ConcurrentAndRepeatedCommitsStoreOneCopy() {
     Transaction transaction =
@@ -49,6 +53,11 @@ class TransactionScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * A check rolls a transaction back, and the producer then commits it. Expected: the commit gets a
+   * conflict, also from a new leader. {@code ShopTest} and {@code LedgerTest} show how a ledger
+   * prevents the race.
+   */
   @Test
   void f18CommitAfterACheckHasRolledBackGetsAConflict() {
     CompletableFuture<String> checkedId = new CompletableFuture<>();
@@ -74,6 +83,11 @@ class TransactionScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * A producer crashes with 3% of 6,000 transactions open. Of four successors, one answers slowly
+   * and one always throws; one transaction's check throws on all. Expected: the rest resolve,
+   * checks back off, and sends stay within their limit.
+   */
   @Test
   void f19SlowAndFailingChecksAfterAFleetRestartDelayNothingElse() {
     List<String> bodies = listBodies(0, 6000);
@@ -107,6 +121,10 @@ class TransactionScenarioTest {
     scenario.checkPromises();
   }
 
+  /**
+   * A commit or rollback arrives after the producer has prepared its next transaction. Expected:
+   * the next transaction stays open, and takes its own decision.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void f20DelayedDecisionAffectsOnlyItsOwnTransaction(boolean commitsFirst) {
