@@ -490,3 +490,13 @@ The checker and `TimerCheckTest` order timers across splits again. `RestoreScena
 and `FixedSeedsTest` must reach more events, in as many seeds as that takes up to its limit. The tests that lost the mark of an expected failure keep their assertions, except
 `OffsetSequenceTest#broadcastLitePullThatRestartsBeforeItPollsAChildSkipsNothing`, whose old one required its bug's cause. `CodecPropertyTest` lets ten more messages end early, and compares
 `minRetentionMs` in the enclosing ones. Offset bases must rise, instead of having fixed values. `SendHistoryTest` only gained lines. The other changes follow a new name, signature, request or set-up.
+
+## 0.4.0, after that reading
+
+These have had no second reader.
+
+| Test | Change |
+|---|---|
+| `ConsumerCloseTest` | It expected the next member to own three of four queues, which with key leases holds only briefly. It now expects all four, and that the running call's successor waits |
+| `ArchitectureTest` | `AdoptedTopics` may send `CHANGE_PROGRESS`, to create a subscription |
+| The tests of released data | They take a file lock, because their fixtures share ports |

@@ -28,7 +28,7 @@ class ConsumerCloseTest {
   private final CompletableFuture<Boolean> callEnd = new CompletableFuture<>();
 
   @Test
-  void closingMemberHandsOverAllQueuesExceptThatOfItsRunningCall() {
+  void closingMemberHandsOverAllButTheKeyOfItsRunningCall() {
     List<QueueMetadata> queues =
         client.newAdminClient().createTopic("orders", 4, TopicSettings.NONE).listQueues();
     Consumer first =
@@ -57,7 +57,12 @@ class ConsumerCloseTest {
               .start(message -> secondBodies.add(message.getBodyAsString()));
       await().atMost(TIMEOUT).until(() -> secondBodies.size() >= 3);
 
-      assertThat(second.getAssignedQueueCount()).isEqualTo(3);
+      await().atMost(TIMEOUT).until(() -> second.getAssignedQueueCount() == 4);
+      await()
+          .during(Duration.ofSeconds(1))
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> assertThat(secondBodies).containsExactlyInAnyOrder("new-1", "new-2", "new-3"));
       assertThat(termination).isNotDone();
     } finally {
       callEnd.complete(true);

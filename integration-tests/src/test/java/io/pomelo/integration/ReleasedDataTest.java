@@ -23,11 +23,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the data that {@code src/test/create-release-fixture} has stored with each release. */
+@ExtendWith(ReleasePorts.class)
 class ReleasedDataTest {
   @TempDir Path directory;
 

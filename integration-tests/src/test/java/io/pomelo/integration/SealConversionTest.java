@@ -16,9 +16,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Converts the sealed queues of release 0.3.0 on real processes, and uses them afterward. */
+@ExtendWith(ReleasePorts.class)
 class SealConversionTest {
   /** What some node logs at each step of the conversion, in their order. */
   private static final List<String> STEP_LINES =

@@ -190,9 +190,11 @@ public final class QueueMeter implements IndexWalk {
     return ScanStatus.YIELDED;
   }
 
-  /** Returns the result of the completed measurement. */
+  /** Returns the result of the completed measurement. A deletion meanwhile resets the counter. */
   public long getMeasuredBytes() {
-    return queues.getPublishedBytes(queueId) - marks.getFirst().precedingBytes();
+    return queues.findTopic(queueId) == null
+        ? 0
+        : queues.getPublishedBytes(queueId) - marks.getFirst().precedingBytes();
   }
 
   long getPublishedBytes(int queueId) {

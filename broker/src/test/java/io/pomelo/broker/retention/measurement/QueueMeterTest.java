@@ -39,8 +39,23 @@ class QueueMeterTest {
     }
   }
 
+  @Test
+  void queueThatIsDeletedDuringItsMeasurementHasNoSize() throws IOException {
+    TestMessage message = TestMessage.of(orders, "k", "").withQueueId(0);
+    producer.send(IntStream.range(0, 100).mapToObj(_ -> message).toArray(TestMessage[]::new));
+    assertThat(meter.startMeasurement(0, 50, 0)).isTrue();
+
+    fixture.deleteTopic("orders");
+
+    assertThat(finishMeasurement()).isZero();
+  }
+
   private long measureBytesFrom(long offset) throws IOException {
     assertThat(meter.startMeasurement(0, offset, 0)).isTrue();
+    return finishMeasurement();
+  }
+
+  private long finishMeasurement() throws IOException {
     for (ScanStatus status = meter.runStep();
         status != ScanStatus.COMPLETE;
         status = meter.runStep()) {
