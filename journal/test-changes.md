@@ -500,3 +500,4 @@ These have had no second reader.
 | `ConsumerCloseTest` | It expected the next member to own three of four queues, which with key leases holds only briefly. It now expects all four, and that the running call's successor waits |
 | `ArchitectureTest` | `AdoptedTopics` may send `CHANGE_PROGRESS`, to create a subscription |
 | The tests of released data | They take a file lock, because their fixtures share ports |
+| `GroupPartitionProxy` | A partition starts once all sources are identified. On a host with thousands of sockets, the pending scans had stalled the clients' links too, in two of four runs of the suite |

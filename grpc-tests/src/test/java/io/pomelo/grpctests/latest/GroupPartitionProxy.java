@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -55,7 +56,9 @@ final class GroupPartitionProxy implements AutoCloseable {
     }
   }
 
+  /** First finishes the pending scans, behind which the links of clients would wait too. */
   void startPartition() {
+    CompletableFuture.runAsync(() -> {}, sourceFinder).join();
     partition = new CountDownLatch(1);
   }
 
@@ -82,7 +85,8 @@ final class GroupPartitionProxy implements AutoCloseable {
   private Void forwardConnection(Socket client, int groupId) throws Exception {
     try (client;
         Socket node = new Socket(LISTEN_HOST, client.getLocalPort())) {
-      Future<Boolean> crossesGroups = sourceFinder.submit(() -> isFromOtherGroup(client, groupId));
+      Future<Boolean> crossesGroups =
+          sourceFinder.submit(() -> !client.isClosed() && isFromOtherGroup(client, groupId));
       var _ = threads.submit(() -> copyBytes(node, client, crossesGroups));
       return copyBytes(client, node, crossesGroups);
     }
