@@ -3,6 +3,10 @@
 The state of 0.4.0, which is not released. "By reading" marks what no run has confirmed. [class-a-audit.md](class-a-audit.md) has the state of each loss and wrong answer of 0.3.0,
 and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads. No speed work has been done on this version.
 
+## Moves at scale break the promise on timers
+
+`benchmarks/growth add-group` had late timers in every run, and failed sends at the peak rate. [runs-0.4.md](runs-0.4.md#moves) has the figures and the suspects. It has no expected-failure test, and no attempt.
+
 ## Losses and wrong answers that may have a fix
 
 | Case | State |
@@ -19,8 +23,8 @@ and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads. No speed wor
 
 ## Unfinished
 
-- **Splits and moves.** A freeze still delays all firing and decisions of the source. A Remoting queue's sends pass the group that created it. One small `benchmarks/growth add-group` on saturated cores had 9 late timers,
-  and a target that reported a stalled disk after each activation. That benchmark has native clients only. No random seed starts from sealed data, and no gRPC client or RocketMQ producer has run through a conversion.
+- **Splits and moves.** A freeze still delays all firing and decisions of the source. A Remoting queue's sends pass the group that created it. 
+  `benchmarks/growth` has native clients only. No random seed starts from sealed data, and no gRPC client or RocketMQ producer has run through a conversion.
   Code that serves unconverted seals remains outside `broker.migration`. Each of the [design's files](shards.md) ends with its remaining work.
 - **The simulator** runs stock consumers only in one scenario test, without locks or seeks, and starts no node replacement. The goals of 5,000 seeds with connectors and 10,000 with growth are not reached; see [the checks](#checks-of-this-version).
 - **[Operations](controller-operations.md)** cannot be cancelled. A replacement keeps the node id, so a spare will have to take the lost one. `cluster restart` and `adopt-group` run in the command line.
@@ -43,7 +47,11 @@ and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads. No speed wor
 
 ## Checks of this version
 
-No check of the final commit is recorded yet.
+- [runs-0.4.md](runs-0.4.md) has the benchmarks. `.ci/run` takes about 12 minutes, and has not passed five times in a row. The steps of `bin/test --fast` take about 5 minutes, against a goal of 4.
+- The last sweep with growth passed 324 of 324 seeds, before b2ea4bea. Another 200 without and 150 with growth passed after subscriptions moved to the controller. A seed takes about 5 core-seconds.
+- A rolling upgrade from 0.3.0 with sealed queues, kills, a split and a move had no violation in 121,983 sends ([gather](seal-gather.md)).
+- Not run on this tree: the 147 reproducers of 0.2.0, `add-group` with 10 GiB of history, and any run on several machines.
+- With a load average above 140, six process tests failed with timeouts or a late timer. Overload is only their presumed cause; they passed in the later runs.
 
 ## Open bugs
 
