@@ -53,6 +53,16 @@ and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads. No speed wor
 - Not run on this tree: the 147 reproducers of 0.2.0, `add-group` with 10 GiB of history, and any run on several machines.
 - With a load average above 140, six process tests failed with timeouts or a late timer. Overload is only their presumed cause; they passed in the later runs.
 
+## Due
+
+- A second reading of the last section of test-changes.md, and of the changed tests that it does not name.
+- Independent runs on real processes of the conversion of seals, of the console's changes, and of the fixes to adoption, seeks and moves. Operations were not run under partitions.
+- `.ci/run` passed twice on 20b6334b's code (5,533 tests); later commits change only this file. A run between them failed `SubscriptionHistoryTest`, whose paused nodes stopped in the second in which the
+  launching shell exited. SIGHUP to an orphaned process group is the inferred cause, and was not reproduced. The pending scans of `GroupPartitionProxy` are an inferred cause too.
+- Replaced code that remains: `ClientOffsets` and the replay pause of 20 s, `CHANGE_PROGRESS` with `ChangeFence`, and the code that serves unconverted seals.
+- A reader's positions have no design file. Most designs of this version built only the chosen option, so their files have no numbers for the others.
+- docs/known-issues.md lacks most of the cases above that rest on reading, the lite-pull skip after a split, and the double count of `timer count`.
+
 ## Open bugs
 
 Each has a test that is expected to fail, unless its row says otherwise.
