@@ -43,8 +43,11 @@
     <!-- That of the oldest supported Spring Boot: later versions add overloads. -->
     <micrometer.version>1.15.12</micrometer.version>
     <prometheus.version>1.10.0</prometheus.version>
+    <!-- Builds that run at the same time need different ones. -->
+    <build.subdirectory>target</build.subdirectory>
     <!-- The test JVMs of one module. A suffix C multiplies by the cores, and gives at least one. -->
     <test.forkCount>1</test.forkCount>
+    <test.maxHeap>2g</test.maxHeap>
     <!-- Most nodes of tests live for seconds, in which the optimizing compiler only costs time. -->
     <test.nodeCompilerLevel>1</test.nodeCompilerLevel>
     <test.jvmTimeoutSeconds>2100</test.jvmTimeoutSeconds>
@@ -257,6 +260,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.subdirectory}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -312,7 +316,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --add-opens java.base/jdk.internal.misc=ALL-UNNAMED --add-opens java.base/java.lang=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <argLine>-Xmx${test.maxHeap} --enable-native-access=ALL-UNNAMED --add-opens java.base/jdk.internal.misc=ALL-UNNAMED --add-opens java.base/java.lang=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
             <forkCount>${test.forkCount}</forkCount>
             <!-- Ends a test JVM that ignores the interrupt of JUnit's timeout. -->
             <forkedProcessTimeoutInSeconds>${test.jvmTimeoutSeconds}</forkedProcessTimeoutInSeconds>
@@ -322,6 +326,8 @@
             <systemPropertyVariables>
               <logback.configurationFile>${maven.multiModuleProjectDirectory}/.mvn/logback-test.xml</logback.configurationFile>
               <pomelo.nodeJvmOption>-XX:TieredStopAtLevel=${test.nodeCompilerLevel}</pomelo.nodeJvmOption>
+              <!-- Keeps the node logs of a failed test. -->
+              <junit.jupiter.tempdir.cleanup.mode.default>on_success</junit.jupiter.tempdir.cleanup.mode.default>
               <junit.jupiter.execution.timeout.default>5m</junit.jupiter.execution.timeout.default>
               <junit.jupiter.execution.timeout.threaddump.enabled>true</junit.jupiter.execution.timeout.threaddump.enabled>
             </systemPropertyVariables>

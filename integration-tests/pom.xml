@@ -10,7 +10,7 @@
   <description>Tests on real processes, and module rules</description>
 
   <properties>
-    <test.forkCount>0.13C</test.forkCount>
+    <test.forkCount>0.16C</test.forkCount>
     <!-- These tests put their nodes under load. -->
     <test.nodeCompilerLevel>4</test.nodeCompilerLevel>
   </properties>

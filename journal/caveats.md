@@ -1,6 +1,6 @@
 # Caveats and contradictions in the documents of 0.2.0
 
-An independent model compared the documents of 0.2.0 with the product's brief. It listed 39 caveats that promise less than the brief (L1 to L39), and 20
+An independent model compared the documents of 0.2.0 with the product's requirements. It listed 39 caveats that promise less than those (L1 to L39), and 20
 contradictions between pages (C1 to C20). Another model sorted them, by reading. [open-problems.md](open-problems.md) has the state of each bug named here.
 
 ## The effect of a setting or command that the user chose

@@ -48,7 +48,7 @@ It passed in a run of its own. The cause of that timeout was not shown.
 | 4 | [remoting-broadcast-claims-other-namespace](bugs/remoting-broadcast-claims-other-namespace.md) | A, remaining | Fixed | `NamespaceTest#pullConsumerClaimsItsTopicBeforeAnotherNamespaceSends`. A lite-pull consumer claims only after its first heartbeat |
 | 4 | [remoting-recreated-topic-skipped](bugs/remoting-recreated-topic-skipped.md) | A, remaining | Fixed | `RecreatedTopicTest#nameWhoseTombstoneIsGoneGetsABaseThatSurvivesARestart`. The limit in its file needs a majority of a group's clocks to be behind |
 | 4 | [remoting-broadcast-skips-after-restore](bugs/remoting-broadcast-skips-after-restore.md) | A, remaining | Fixed | `RecreatedTopicTest#recentRestoreOfAnOldBackupGetsABaseAtTheUpgrade`, `GetOffsetsResponseTest`. A backup of 0.2.0 needs its upgrade within a day of the restore |
-| 5 | [core-redelivery-overlaps-key-in-drop-topic](bugs/core-redelivery-overlaps-key-in-drop-topic.md) | A | Fixed, except for two cases | `DropPolicyScenarioTest#redeliveredCopyOverlapsNoCallOfAnotherMember` and `#redeliveryToAStoppedGroupWithARetryTopicOverlapsNoCallOfAnotherMember` (both same). An expired original's copy for a running client of 0.3, and a stopped group in a `drop` topic, still use the retry topic: `#redeliveryToAStoppedGroupInADropTopicOverlapsNoCallOfAnotherMember` (marked) |
+| 5 | [core-redelivery-overlaps-key-in-drop-topic](bugs/core-redelivery-overlaps-key-in-drop-topic.md) | A | Fixed | `DropPolicyScenarioTest#redeliveredCopyOverlapsNoCallOfAnotherMember` and `#redeliveryToAStoppedGroupWithARetryTopicOverlapsNoCallOfAnotherMember` (both same). An expired original's copy for a client of 0.3, and one for a stopped group in a `drop` topic, are refused without `--unordered`: `#redeliveryToAStoppedGroupInADropTopicOverlapsNoCallOfAnotherMember` (changed) |
 | 5 | [retry-changes-id-between-client-kinds](bugs/retry-changes-id-between-client-kinds.md) | A | Fixed | `RetryIdTest#nativeRetryKeepsItsIdForAStockConsumer` (same) |
 | 5 | [outside-deleted-topic-retries-reach-new-topic](bugs/outside-deleted-topic-retries-reach-new-topic.md) | A, remaining | Fixed | `FailureCopyTest#consumersOwnCopyOfADeletedTopicDoesNotReachALaterTopic`. A retry that was stored without a topic id is still delivered |
 | 6 | [recovery-promotion-drops-added-group](bugs/recovery-promotion-drops-added-group.md) | A | Fixed | `PromoteSurvivorTest#waitsForAnAddedGroupThatOnlyTheClusterDirectoryKnows`, `GroupAdoptionTest#groupThatWasDownDuringThePromotionDeliversWhatItOwes` (replaced: the operator adopts the group, which does not rejoin) |

@@ -68,3 +68,27 @@ group commits without it. If commits depend on it, availability still wins after
 
 Copying 120 MB took 9.2 s in 19 passes, although a pass took about 0.1 s. Each waited for two checkpoints, which were at least 250 ms
 apart. That minimum is now 25 ms while space is short and a checkpoint would free some. The run was not repeated.
+
+## A prefix of live timers
+
+Beside [44 million pending timers](replica-ceiling.md#44-million-pending-timers), sends stalled from 140 s on. The copy of 14 GB started too late, and ran at 45 MB/s.
+
+| Option | Result |
+|---|---|
+| Keep dense segments in place, as links among the compacted files | Not built. It copies nothing, but changes recycling, repair, snapshots and the format |
+| More references in a pass | Not built; at most twice as many fit its memory |
+| Reuse the first pass's counts, which never rise | Kept. A pass of 654 MB takes 6 to 7 s; the first, which counts, 14 s |
+| Add the log's growth during the copy to the share that starts and paces it | Kept. It assumes 200,000 timers a second; 300,000 were measured |
+
+Single runs on an idle 32-core machine, with both changes. The earlier start has no figure of its own.
+
+| Run | Before | After |
+|---|---|---|
+| `DATA_DIRECTORY=/dev/shm DISK_BUDGET=31GiB benchmarks/run order-backlog`, for 180 and 175 s | 1.3 million failed sends | None, and no violation. 170,100/s with a p50 of 5.1 ms and a p99 of 12.2 ms. The prefix was copied in 160 s |
+| `DISK_BUDGET=20GiB benchmarks/run timer-burst`, on a disk | Sends began to wait at 45 s of 50. The worst window's p99 was 192 ms, and that of the burst's window 40 ms | **Sends waited from 18 s on, 770,000 failed, and the checker reported 11 violations**, whose kinds were not recorded |
+
+The first run still missed its limits in two of 18 windows, with a p99 of 28 and 74 ms, which the summary attributes to the client and the generator. It needs 80 GiB, so it has not run on a disk.
+
+The second is the cost. That budget leaves about 3 GB for sends during a copy of 11 GB, so they are paced with either start. The earlier copy reaches that point sooner, probably because its files and the recycled segments take space.
+A tenth of that size, on a busy machine with disks of 40 MiB/s, also stalled; its 177,017 violations were all late timers of the burst, and P1 to P3 held.
+The cases with 60 million timers had depended on ending first, and now have a budget of 40 GiB, with which `timer-burst` [is within its limits](runs-0.4.md#other-cases); the others have not been run.

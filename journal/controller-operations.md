@@ -77,6 +77,20 @@ The client's two drivers are gone, and so are the brokers' handlers of `SUSPEND_
 and for `StartAligner`. `CHANGE_PROGRESS` and `ChangeFence` stay: the deletion of a subscription uses the fence, and a client of 0.3.0 can
 still unblock a key during a rolling upgrade. A step of the controller advances the fence, so no late request of such a client undoes it.
 
+## What stays in the command line
+
+`ArchitectureTest` names `GroupAdoption`, `AdoptedTopics` and `RollingRestart` as its exceptions.
+
+| Command | Why the controller cannot run it | If the caller dies |
+|---|---|---|
+| [`cluster adopt-group`](group-adoption.md) | The given-up group is outside the topology, and its node and group ids may belong to others by now, so no request of the controller can name it. Its nodes are stopped, and only the command can start them. Its bodies would have to pass through the controller's node | The source is only read, so the command is repeated, at the cost of duplicates |
+| The [rejoin](standby.md) of a fenced region | It is an adoption of that region's groups | Likewise |
+| [`cluster restart`](rolling-restart.md) | It starts processes, and must not continue without its operator | At most one batch is stopped. The pause of replacement, which is the controller's state, expires |
+
+An adoption's creation of topics and subscriptions could be an operation. But each is one idempotent request, and they are useless without the sends that follow.
+
+`CHANGE_PROGRESS` cannot be deleted before the rolling upgrade from 0.3.0 is: that release's `LeaderRequests` sends it for each reset and dead-letter move.
+
 ## Wrong guess
 
 The first fault tests injected their fault from the test's thread, once a condition held. The simulator evaluates conditions only between batches of events,

@@ -22,7 +22,7 @@ No run had a failed send or a violation.
 | | Node CPU, µs a message | 65.1, 66.9, 62.8 | 77.8, 63.8, 60.3 |
 | | Acknowledgement p99, ms | 16.7, 16.2, 16.5 | 17.8, 15.9, 16.2 |
 
-The host stole at most 0.1% of the CPU time. No run of `kill-leader` or `timer-burst` was within the latency limits, on either commit. The shortened preload stored fewer than the brief's 3 million timers for the burst.
+The host stole at most 0.1% of the CPU time. No run of `kill-leader` or `timer-burst` was within the latency limits, on either commit. The shortened preload stored fewer than the required 3 million timers for the burst.
 
 ## Earlier commits
 

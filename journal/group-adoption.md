@@ -44,4 +44,5 @@ An independent model found these on real processes. `AdoptionCommandTest` and `A
 | The group's nodes are running | A restore marks them as removed, and the marker said that their data could be deleted | The command starts them |
 | A record can be sent as it is | A retry names its topic's old id, so consumers skipped 16 of 16 | That property is removed |
 | Consumers recreate their subscriptions | One that starts at the latest skipped its backlog | They are created first |
+| One request at a time is fast enough | A rejoin over a 30 ms link spent over 4 minutes on 1,200 subscriptions that existed | Only missing ones are created, 16 at a time, and queues without a backlog are not read. Not timed again; the watermarks still take a round trip for each subscription |
 | The group knows that it was given up | Not after a restore at other addresses | The command compares the topologies, and excludes the group |

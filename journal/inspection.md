@@ -12,7 +12,7 @@ The rejected options were reasoned about, not built. [dead-letters.md](dead-lett
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Search by key | Scan the index of the key's queue, whose entries already have 32 bits of the key hash | A key index costs a random write for every message, and needs its own recovery |
+| Search by order key | Scan the index of the key's queue, whose entries already have 32 bits of the key hash. RocketMQ's other keys have [their own index](key-index.md) | A key index costs a random write for every message, and needs its own recovery |
 | Offset by time | The visibility timeline gives a lower bound, a binary search finds it in the index, and records are read from there | A binary search on record times skips messages, because a late commit has an old send time |
 | Lookup by id | Read the header unverified, and use it only to direct a search for the position | A verified read reports a mistyped id as corruption, and starts a repair |
 | Paging | Cursors, and a merge in the client | Sessions in the broker need expiry, and end with the leader |

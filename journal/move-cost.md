@@ -38,7 +38,7 @@ which is about that disk's sustained rate. All but the first had a shorter prelo
 | The same | 58,400/s | 2,000 MiB | 29 s | 1.5 s | 1.5 s | 617; 953 ms |
 | The same | 14,600/s | 1,024 MiB | 9.7 s | 0.95 s | 1.02 s | 247; 522 ms |
 
-The new group carries its share within 60 s, whatever the history. **The limits of 1 s for a key and 40 ms for the p99 are still missed.**
+The new group carries its share within 60 s, whatever the history. These runs missed the limits of 1 s for a key and 40 ms for the p99; see [smaller units](#smaller-units).
 The first row's 2.9 s came a minute after the move; the move's own p99 peaked at 2.1 s. That run compacted 33 times and used 6.5 of its 7 GiB, so the disk is the probable cause, also of the old runs' last windows.
 
 | Stock client, 500/s | Longest send | Longest delivery | Violations |
@@ -64,6 +64,36 @@ From the fourth and fifth rows, with two moves each. A group has three replicas,
 The three replicas of a group finish a step within 0.25 s of each other, so there is no long tail. The commands run once in a node's life, mostly interpreted, at 20 to 40 µs a queue,
 and their profile is now flat.
 
+## Smaller units
+
+A second profile was flat again: cold code, in proportion to the queues. So a plan now divides what moves into shards of at least 2,000 queues (`HandoverUnits`).
+A cut prefers the hash at which most topics have a boundary. It splits a queue of every other topic, so a unit has at least four queues for each topic.
+
+| Change | Reason | Evidence |
+|---|---|---|
+| Units | The freeze and the activation are linear in the queues | The table below |
+| A member's queues are spread over the hashes, and a departure rebalances only beyond an eighth | Members owned adjacent queues, so a unit came from one member, and the others then gave it theirs | `moveOfAPartRevokesNoQueueThatStaysAndRepeatsNoJoin`: 669 released queues for 2,000 moved ones without the spreading, and under 100 with it |
+| No join for new queues of a topic that the group already had | Each join returned the member's whole assignment | 145 of the 1,133 samples of the target's commands |
+| A plan that splits no queue keeps the slots; clients skip unchanged groups, and do not encode used topics again | Each move repeats these costs | Profiles only |
+| A target admits 8 MiB beyond its windows after an activation | An idle group's commit window is 256 KiB | The admission stage had a p99 of 250 ms in the second row |
+| The pause between handovers is 1 ms for two queues, instead of five | The first two handovers followed each other within 0.6 s, and had the worst seconds | The second row |
+
+`NODE_CPUS=2 HISTORY_MIB=200 DISK_BUDGET=14GiB SAMPLE_SECONDS=8 benchmarks/growth add-group --warm-up=15s --duration=65s` at 58,400/s, on 32 cores of an AMD EPYC, one run each, in this order on one machine.
+No send failed, and no run had a violation. The longest times come from histograms that round up by as much as 6%.
+
+| Version | Handovers | Steal | Rebalance | Longest send and delivery | Acknowledgement p99; worst window | Source; target, for each handover |
+|---|---|---|---|---|---|---|
+| Before | 2 of about 10,000 queues | 0.9% | 34 s | 2.10 s | 545; 1,577 ms | 148 to 286; 219 to 395 ms |
+| The first four changes | 8 of 2,414 | 0.1% | 25 s | 1.05 s | 282; 442 ms | 56 to 260; 64 to 192 ms |
+| The same, with smaller units | 14 of 1,200 to 1,500 | 3.9% | 36 s | 1.02 s | 401; 517 ms | 43 to 244; 51 to 179 ms |
+| All changes, later, on another machine, with exact maxima | 8 of 2,112 to 2,414 | 0.0% | 30 s | 0.71 and 1.08 s | 234; 434 ms | 52 to 257; 56 to 199 ms |
+
+Halving the unit again gained nothing: a warm handover takes about 45 ms for its 300 topics alone, and the first one of a node two or three times as long as the later ones.
+A limit of 2,500 queues also raised the image of 334 groups to 137,078 bytes, so a unit may have up to 4,000.
+In the last row the admission stage's p99 was 100 ms. No change was timed alone. **A key's deliveries still pause just over 1 s, and the p99 is far above 40 ms.** Even the seconds without a move had p99s of 10 to 200 ms on that disk.
+
+The costs are more shards and ranges, up to one more queue for each unit in a topic with an unusual queue count, and one scan of the source's timer events for each unit.
+
 ## Wrong guesses
 
 - The target's file creation and syncs after the activation. The pause reproduced on tmpfs, and was in the clients.
@@ -73,6 +103,6 @@ and their profile is now flat.
 
 | Option | Why not yet |
 |---|---|
-| Moves of at most 2,500 queues | It would divide the freeze and the activation by up to four. But each move also visits all queues of its topics, and reads all timer events, and shards are never merged. It is the next thing to measure |
-| Firing and decisions outside the frozen shard | They wait for 0.2 to 0.6 s, and the handover then blocks the same thread anyway. Firing would have to skip timers inside a bucket |
+| Firing and decisions outside the frozen shard | With units they wait for 0.1 to 0.4 s, and the handover then blocks the same thread anyway. Firing would have to skip timers inside a bucket |
+| A move in the training of the AOT cache | It would shorten the first handover, but needs a second group in the package's build |
 | Activation in several commands | The p99 needs it, since any command over 40 ms delays all traffic. Transactions need all topics of a key to change owner at once, so only the subscriptions can be deferred |

@@ -15,7 +15,7 @@ Tests are in `ArchiveTest` and `ArchiveFaultTest`, unless they are named otherwi
 | The archive meets | Result | Test |
 |---|---|---|
 | A crash, a failover, a failed or late request | The next epoch's listing deletes the leftovers | `faultAtEachRequestOfUploadsAndDeletionsLosesNothingAndLeavesNoOrphan`, `ObjectStorageTest` |
-| A deposed leader | It spares later epochs, and repeats no name | `leaderSparesTheObjectsOfLaterLeadersAndOfOtherOwners` |
+| A deposed leader | It spares later epochs, and repeats no name | `leaderSparesTheObjectsOfLaterLeadersAndOfOtherOwners`, `ObjectStorageTest#leaderThatFailsAtEachStep…` |
 | A rebuild | The snapshot has only local files | `ObjectStorageTest` |
 | A repair of an index | A lagging replica takes no zeros for archived entries | `QueueIndexRepairTest` |
 | A split | Children filter the parent's stream | `childrenOfASplitReadTheirKeysFromTheArchive` |
@@ -67,12 +67,64 @@ Three nodes, MinIO and the clients shared three cores of a machine with a load a
 | One topic of 249 MiB | 47 MiB/s, 378 GET | 41 MiB/s, 386 GET | 35 MiB/s, 355 GET |
 | All topics, 2 GiB | 21 MiB/s, 23,055 GET of 20 GiB | 20 MiB/s, 22,897 GET | 20 MiB/s, 23,047 GET |
 
-The store itself served 1,085 to 1,922 MiB/s, so **the target of 70% is missed by far**, and a replay of all queues reads each archived byte about 13 times.
-I guessed that the queues drift apart, and then that cursors which join late each replay alone. Neither change moved the count, so the cause is not known.
-The first is kept, with `ArchiveReplayTest`, where a stream reads each chunk less than twice. The second is not.
+The store itself served 1,085 to 1,922 MiB/s, and a replay of all queues read each archived byte about 13 times.
+I guessed that the queues drift apart, and then that cursors which join late each replay alone. Neither change moved the count.
+
+### The cause of the repeated reads
+
+The first guess was right, and its fix was in the wrong code: it ordered the cursors of a *stream*, but the benchmark's reader has no group, and sends `FETCH`.
+It took its queues in turns, a sparse queue passed many segments in one turn, and the second read in a chunk loaded 1 to 4 MiB for a block of 3 KiB.
+
+| Change | Purpose |
+|---|---|
+| A fetch returns the rank of the queue's next block, and the reader fetches the lowest first | One pass over the archive |
+| A request covers the blocks that earlier reads have announced, instead of whole chunks | Clients that pull in any order, as RocketMQ's do, load few bytes in vain. Requests run ahead across segments |
+| 16 fetches in flight instead of 8, and 32 threads for the store instead of 16 | Latency |
+| A delivery from a split queue passes up to 15 blocks of its siblings in one task | In growth seeds 100851 and 101143 of 416b3305, about 90 children each read their parent's blocks one by one, and timers waited behind them. The first seed now passes; the second is still 35 ms late |
+
+The first two were measured only together. With the command above, on the same busy cores:
+
+| | Before | After |
+|---|---|---|
+| PUT per GiB | 270 | 267 to 269 |
+| All topics: 2 GiB, of which 1.6 are archived | 23,047 GET of 20 GiB | 3,596 GET of 2.1 GiB |
+| One topic of 249 MiB | 355 to 386 GET | 263 GET of 228 MiB, the mean of three passes |
+
+The first rule for reading ahead skipped only the last announced chunk. Announcements that another reader had left behind then made it request each block alone:
+826 and 1,466 GET for that topic. A chunk now waits until 16 announcements have not extended it.
+
+### On a machine of its own
+
+Three alternating runs of the commits before and after the change, on 32 cores (AMD EPYC). The replay above had 18 of them, with its data on tmpfs. Each range is of all three runs.
+
+| | Before | After |
+|---|---|---|
+| First old message, in a new client; later ones | 0.55 to 0.67 s; at most 0.34 s | 0.53 to 0.67 s; at most 0.35 s |
+| One topic, first pass | 81 to 99 MiB/s | 85 to 104 MiB/s |
+| Its third pass | 134, 154 and 186 MiB/s | 120, 233 and 265 MiB/s |
+| Its requests in three passes | About 1,100 GET of 990 MiB | About 790 GET of 690 MiB |
+| All topics | Unfinished in each run, which ended after 72 s | Two unfinished; one at 71 MiB/s, with 4,010 GET of 2.1 GiB |
+
+The store served 2,277 MiB/s in the one run that reached that step, so **the target of 70% is still missed: the best pass has 12%**. The ranges overlap, so no gain in the rate is shown.
+A pass takes 1 to 3 s, includes the reader's start of about 0.2 s, and mostly still speeds up, so the steady rate is unknown. I have no usable profile of the remaining time.
+
+The other 14 cores ran `DISK_BUDGET=1536MiB benchmarks/object-storage live --rate=29200 --warm-up=13s --duration=15s`, without a store before and with one after. Each run uploaded about 410 MiB.
+
+| | Without a store | With one |
+|---|---|---|
+| CPU of three nodes for each message | 135, 137 and 138 µs | 155, 162 and 164 µs |
+| Of that, the leader's optimizing compiler | 6 to 9 µs | 15 to 19 µs |
+| The leader's `store-write` and `broker-read` threads | Under 1 µs each | 4.6 to 5.0 µs together |
+| Acknowledgement p99 | 9.7, 9.7 and 25 ms | 16, 20 and 24 ms |
+| Runs within limits | Two | One |
+
+That is 18% more CPU against a target of 15%. About 10 of the 24 µs are the compiler's, because the uploads began with the measured 15 s; a longer run is due.
+
+### Outages
 
 `VALUES=outage DISK_BUDGET=4GiB benchmarks/object-storage live --rate=4000 --duration=360s` stopped the store for 5 minutes. No send failed, no promise was broken, and the upload lag
 was 0 at the end. The acknowledgement p99 was 44 ms, mostly in the shared disk's writes, which is not within limits.
+A second run at 2,500/s with budgets of 1 GiB and 2 GiB, on three busy cores, also had no failed send and no violation. It ended with 818 MiB archived and no lag, and had a p99 of 25 ms.
 
 ## Mistakes
 
@@ -85,8 +137,8 @@ was 0 at the end. The acknowledgement p99 was 44 ms, mostly in the shared disk's
 
 ## What remains
 
-1. Find why a replay of many queues rereads chunks, and then make it fast: each block is one read slot, two thread hand-offs and one frame.
-2. Measure on a quiet machine: ten times the disk, the CPU cost against a run without a store, and restart and rebuild times at two sizes of history. The benchmark has these cases.
+1. Make a replay faster: each block is one read slot, two thread hand-offs and one frame, and each child of a split reads all of its parent's blocks.
+2. Measure on a quiet machine: ten times the disk, and restart and rebuild times at two sizes of history. The benchmark has these cases.
 3. Rewrite segments that are mostly dead, so that one long retention does not keep all topics, and a deleted topic's bytes go. Compress blocks.
 4. Let an operator hand the objects of an earlier owner to a restored, promoted or failed-over group. They are never deleted now, nor are the pinned objects of a removed group.
 5. Count archived messages toward an explicit `backlog-quota`, and history that stays in a source toward `retention-size`.

@@ -7,83 +7,89 @@ and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads.
 
 | Case | State |
 |---|---|
-| A [failover](standby.md#remaining-work) can lose a moved shard's consumed history, because the source releases it before the target's standby has it | By reading; no test |
-| A client of 0.3.0 with stale metadata can send to a [replaced node](self-healing.md) that now leads another group | By reading; no test |
-| [A search by `KEYS`](bugs/remoting-key-search-omits-messages.md) is incomplete beyond 15 s of scanning | An expected failure. No index was tried |
-| A split [delays a Remoting consumer's timers](bugs/remoting-timers-late-after-rebalance.md) by up to 50 s | An expected failure; its file has a design |
-| A dead letter that is [redelivered](stock-redelivery.md) to a stopped group in a `drop` topic, or to clients of 0.3 after its original expired, can overlap its key | The first is an expected failure; the second has no test |
-| A lite-pull consumer can skip a split's child if it has client 4.x and commits single queues with `autoCommit`, or has no offset in the parent | No tests |
-| A pull consumer's partial replay before its new connection's first report ([positions](remoting-positions.md)) | No test |
+| A [split topic's size](bugs/topic-size-is-wrong-after-a-split.md) in `topic describe` and the metrics can be far off, even 0 | An expected failure; its file has a design |
+| [A search by `KEYS`](key-index.md) that is empty and incomplete, while the index is built or beyond its cap, reads as "no message" | An expected failure |
+| A member that joins, or a reset, during [`split-delay`](bugs/remoting-timers-late-after-rebalance.md) delays a queue | The first is an expected failure; the second is by reading |
+| A [failover](standby.md#remaining-work) can still lose a moved shard's consumed history if the source is short of disk space | No test |
+| A client of 0.3.0, or Remoting before 4.9.5, can reach [the wrong group](self-healing.md) if an operator reuses an address, or sets `spare-reuse=any-group` | By reading |
+| A pipelined Remoting send that a split reroutes during a probe can pass its predecessor. P2 excludes asynchronous sends | By reading |
 | A [paused reader of 0.3.0](bugs/upgrade-paused-old-reader-reorders-key.md) can reorder a key during the conversion of seals | A proof and an expected failure; one that starts during a gather has neither |
-| Remoting 4.9.8 stalls behind [stable addresses](stable-addresses.md), and gRPC timers were 5.3 s late in a partition between groups | Measured; the second is not examined |
-| The console and the metric [count moved timers twice](bugs/growth-moved-timers-counted-twice.md) for some seconds | `timer count` is fixed |
+| Ordered consumers of 0.4.0 on leaders of 0.3.0 get nothing after a split, until those are upgraded | The changelog says to upgrade the nodes first. No test |
+| After a failover, each [old name server](bugs/standby-fenced-name-server-keeps-clients.md) costs a default Remoting client 30 s | An expected failure |
+| Remoting before 4.9.5 cannot use a moved queue while [its home group's nodes](bugs/remoting-home-group-outage-stops-moved-queues.md) are all down; later clients wait for a route query | No test |
+| A consumer that replays small or split queues from the object store is slow, so its timers are late | Growth seed 101143 of 416b3305 with the fix for splits; no test |
+| [Stock consumers' timers are late around moves](bugs/stock-timers-late-around-moves.md): up to 10.4 s on saturated cores, and once 5.7 s on 13 cores. Remoting's were 6 s late in a partition between groups | No test |
+| A lite-pull consumer's timers were 19 s late after the upgrade, and once 43 s | [Seen](history-check-0.4.md#findings); its log shows a race in the client. No test |
+| No gRPC send succeeded for 40 s after all nodes were killed, of which their restart took 22 s | [Seen once](release-features-check.md) on saturated cores, and not examined |
+| The source of a move counts its timers until a recount has ended | Brief; the target no longer does |
 
 ## Targets
 
-No target has run for five minutes. [runs-0.4.md](runs-0.4.md) has the alternating runs; the other figures are single runs.
+[docs/contributors/performance.md](../docs/contributors/performance.md) has the figures. Only `flash-sale` at 29,200/s has repeated runs.
 
 | Target | State |
 |---|---|
-| T1 | Missed. Two machines' disks carried 127,000 to 161,000/s, no more than with 0.3.0. On a fast disk, one of three windows had a p99 of 23 ms with a budget of 12 GiB, and 8 GiB leaves a backlog |
-| T5, T25 | One sender has a p50 of 0.93 ms. At 29,200/s the p99 is met and the p50 is not; [one sync](sync-marker.md) would give 1.9 ms, but no safe design was found. At 130,000/s, 1.17 bytes are written for each byte; at 29,200/s the writes have not fallen |
-| T7 | The burst's live p99 was 277 ms before the speed work, and was not measured again |
-| T11, T12 | [24 groups](time-at-scale.md) carry 700,000/s at 1.5 times the bare network's p99 without faults, and far above it with them. Saturation is 1.4 million/s |
-| T14 | Timers met; the latency was still outside the limits 40 s after the return ([restart](timer-restart.md)) |
-| T16, T17 | [Within limits for 20 s on tmpfs](replica-ceiling.md), and not run on a disk; a fleet misses |
-| T18 | Further away: without pacing, a message at 29,200/s costs 110 µs instead of 45. A lower peak on hosts with much stolen time is not excluded |
-| T19 | Missed: [compaction copies live timers too slowly](bugs/storage-compaction-copies-live-timers.md) |
-| T20 | No failed send, and no late native timer. [Keys pause 1 to 2 s](move-cost.md), and the p99 is about 620 ms |
-| T21 | [Rebuilt at 179 MiB/s](self-healing.md) without a failed send; no roofline was measured, and the zone's run had 22% stolen time |
+| T1, T16, T25 | [Missed](runs-0.4.md) for five minutes: 4, 0 and 29 of 30 windows at 130,000, 300,000 and 29,200/s. The second had 20% stolen time, and 80,000/s missed 11 windows. **The highest rate within limits is unknown**, and no gain over 0.1.0's latency is shown |
+| T5, T6, T8 | T5 is missed at 1.3 ms. **T6 has regressed**: a p99 of 434 ms, against 17 ms for 0.3.0 on the same machine. A killed leader costs 0.5 s at 29,200/s; at 300,000/s a backlog of 1 to 2 s remains, for an unknown reason |
+| T7, T19 | 44 million timers no longer fail sends, on tmpfs. [Compaction still copies them](bugs/storage-compaction-copies-live-timers.md), and its earlier start **made `timer-burst` worse at 20 GiB**, with 770,000 failed sends. That benchmark now has 40 GiB, where it passes. 24 groups reach 360,000 of 583,000 orders/s |
+| T11, T12 | Missed. [24 groups](time-at-scale.md) carry 700,000/s at about 1.5 times the bare network's p99 in most windows, but at 13 s after a zone's loss. Saturation is 1.9 million/s, 72% of linear. 333 groups work; a fleet of 20,000 clients has not run |
+| T2 to T4, T9, T10, T13 to T15 | Not run since the speed work; T14's latency was missed ([restart](timer-restart.md)) |
+| T17 | Missed: [a fleet](peers-0.4.md) at 130,000/s had a p50 of 4.7 s and failed sends |
+| T18 | Missed: a message at 29,200/s costs over 100 µs, against 30 |
+| T20 | Missed: [keys pause 1.08 s](move-cost.md), and the p99 is 234 ms. On 24 groups at their peak, sends took up to 5.6 s. With 7,200 topics there, the limit on queue ranges prevents any growth |
+| T21 | [Rebuilt at 179 MiB/s](self-healing.md) without a failed send; no roofline was measured. The zone's loss is missed, as under T11 |
 | T22 | Met in the simulator for native clients, and on real processes for stock 5.x clients behind the proxy, except as above |
-| T23 | Missed: [replay](object-storage.md) reaches 4% of the store's rate, and one of 30,000 queues reads each byte 13 times, for an unknown reason. An idle run at 29,200/s uploaded nothing in 40 s, so the upload's cost is unmeasured |
-| T24 | Not measured. On three shared cores [a standby](standby.md#measurements) raised the primary's latency greatly |
-| T2 to T4, T6, T8 to T10, T13, T15; the peers; TLS, Remoting, gRPC and Spring | Not run since the speed work |
+| T23 | Missed: [replay](object-storage.md) reaches 12% of the store's rate, and uploads cost 18% more CPU. A history of ten times the disk has not run |
+| T24 | [Lag, switchover and failover are met](regions-and-soak.md). The primary's limits are not shown on that network |
+| Peers | Stock clients reach [2.1 to 2.9 times](peers-0.4.md) their rate on RocketMQ, in single runs of 8 s at saturation. gRPC is limited by its one adapter thread. Kafka reached 728,000/s, between two native runs of 222,000 and 773,000. Large bodies are not timed |
 
 ## Unfinished
 
-- **Consumers.** Not started: reads by zone, members that share a queue, pausing, the metrics by topic, and a subscription's own backlog policy. The restart of 24 groups is not timed.
-- **[Self-healing](self-healing.md).** A node with a stalled disk is not replaced. `cluster restart` does not suspend replacement. `config set` accepts an unknown `leader-zone`. One rebuild exceeded `rebuild-rate`.
+- **Consumers.** Not started: reads by zone, members that share a queue, and a subscription's own backlog policy. The restart of 24 groups is not timed.
+- **[Self-healing](self-healing.md).** A returned node serves only its former group by default, so the common pool of spares shrinks. One rebuild exceeded `rebuild-rate`.
 - **[Object storage](object-storage.md)** and **[the standby](standby.md#remaining-work)** end with their remaining work. The comparison of object layouts is a model. The seeded simulator has no second region.
-- **Splits and moves.** A freeze still delays all firing and decisions of the source. A Remoting queue's sends pass the group that created it. No random seed starts from sealed data, and no gRPC client or RocketMQ producer has run through a conversion.
-- **The simulator** runs stock consumers only in scenario tests. The goals of 5,000 seeds with connectors and 10,000 with growth are not reached; a seed takes about 5 core-seconds.
-- **[Operations](controller-operations.md)** cannot be cancelled. `cluster restart` and `adopt-group` run in the command line.
-- **Replaced code that remains:** `CHANGE_PROGRESS` with `ChangeFence`, which adoption and the command line of 0.3.0 use, and the code that serves unconverted seals. `ClientOffsets` has no replacement yet. `Replica` has grown to over 900 lines.
-- **The manual** has nearly 39,000 words outside docs/formats. Only the pages on spares, object storage and the standby have been followed by a new user.
-- **[Weaker tests](test-changes.md)** that a second reader has listed remain so. That a split reorders a selector's messages has no test.
+  A removal's copy of archived history, and a rejoin of 1,200 subscriptions, were [very slow](regions-and-soak.md#what-these-runs-found); neither was timed after its change.
+- **Splits and moves.** A freeze still delays all firing and decisions of the source, for 0.1 to 0.4 s. A Remoting queue's requests pass the group that created it. Seeds with sealed data have only splits, and a simpler checker; sealing the main workload's topics failed 4 of 4 seeds and was not traced.
+  After a conversion, one Remoting member gets all open queues. A repeated `remove-group` exits with 1.
+- **The simulator** runs stock consumers only in scenario tests. [The sweeps](reproducers-0.4.md) are far below the goal of 10,000 seeds; a seed takes about 5 core-seconds.
+- **[Operations](controller-operations.md)** cannot be cancelled. `cluster restart`, `adopt-group` and `standby rejoin` run in the command line.
+- **Replaced code that remains** for 0.3.0: `CHANGE_PROGRESS` with `ChangeFence`, and the code that serves unconverted seals. `ClientOffsets` has no replacement yet. `GroupState` and `ClusterMetadata` have over 700 lines.
+- **[Weaker tests](test-changes.md)** that a second reader has listed remain so. CI does not run the default `split-delay` under load.
 
 ## Costs and gaps of 0.4.0
 
 - **Unmeasured costs.** Half messages and Remoting timers of stock clients take a second commit; single runs on a busy machine [lost up to half](send-attempts.md#results-and-cost) of their rate. So do sends that overtake
   one of their key. Throughput on a full disk may fall, because compaction now copies small histories. References are a quarter larger. 40,000 stock sends a second are shown only in the simulator.
+  The index of `KEYS`, the topic metrics and Remoting's check of pauses are not timed.
 - The recall of a Remoting timer that was sent below format version 4 cancels it, but fails as unknown. An added group is at version 3 until all its members have reported.
 - Dead space is reclaimed before history only while live data is below half of the capacity. The default `memory-budget` assumes one node on a host.
 - `message get`, `message find` and `timer list` fail with `STORAGE_FAILURE` at a damaged record, and try no other replica.
 - `ScheduleCrashTest` runs only format versions 1 and 2. `StateDigest` compares the section `deletion-pass`, which it lists as local. Some checks of versions below 3 remain, because the simulator writes old data with them.
-- [Independent runs](stock-send-check.md) of stock sends covered Remoting 5.5.1 only. Those of [splits and moves](growth-check.md) and of [positions and operations](operations-check.md) list what they omitted.
-  None has run the conversion of seals, the Spring fixes, or the fixes of what those runs found.
+- Each change's own gain is unknown for the handover from slow machines, the commit window, the followers' pacing, the smaller handovers and the cheaper Remoting sends. Most designs of features built only the chosen option.
 
 ## Checks of this version
 
-- Independent runs on real processes: [spares, recycled segments and leases](healing-check.md), [object storage](object-storage-check.md), [the standby](regions-check.md) and [stock clients](stock-check.md). They found 12 bugs, two of them losses,
-  and all are fixed. Most of their scenarios were throwaway scripts; only the bugs' tests are kept. Each file lists what was not tried, such as partitions and gRPC. Several fixes were not seen to fail first.
-- Without an independent run: the changes of pacing, the commit window, the sender thread, the handover from slow machines, the faster moves, the fenced RocketMQ port, and the conversion of seals.
-- `.ci/run` takes about 15 minutes, and has not passed five times in a row. One run beside other work, at a load average of 200 to 310, failed 28 tests. Five were defects, and are fixed; overload is only the presumed cause of the others, which were timeouts and late timers.
-  `HandlerPoolTest#batchThatSwallowsTheInterruptOfADeadLetterIsDeliveredAgain` and the set-up of `StandbyRegionTest` each timed out once on a busy machine, for an unknown reason.
-- **No run of `.ci/run` has passed on this tree.** The last two failed only [`BroadcastSequenceTest`](test-changes.md), whose cause is not settled.
-- `SelfHealingTest` failed once in the suite with 315 failed sends. A lack of CPU time is the [inferred cause](test-changes.md), so its tests under load now run alone.
-- `SubscriptionHistoryTest` once failed when its launching shell exited; SIGHUP is the inferred cause.
-- `benchmarks/rolling-upgrade` from 0.3.0, with a rollback, had no failed send and no violation at 28,800/s from the clients of both releases.
-- Not run on this tree: the 147 reproducers of 0.2.0, a fixture of format version 4, and the run of 35 minutes.
-- A reader's positions have no design file. Most designs of features built only the chosen option.
+- Independent runs on real processes: [stock sends](stock-send-check.md), [splits and moves](growth-check.md), [positions and operations](operations-check.md), [spares](healing-check.md), [object storage](object-storage-check.md), [the standby](regions-check.md),
+  [stock clients](stock-check.md), [histories of all three kinds of client](history-check-0.4.md), [the last features](release-features-check.md) and [the manual](manual-check.md). Each lists what it did not try. `tools/history-check` has the histories' harness.
+- [The final check](final-check-0.4.md) found no loss, reordering, uncommitted delivery or early timer in 2.2 million sends. It ran on a busy machine, and before the last changes to `standby rejoin` and the switchover.
+- [The reproducers of 0.2.0](reproducers-0.4.md) found one regression, which is fixed. They, the run of 35 minutes and the runs on separate machines precede the last changes.
+- Causes of failures in the suite are in [test-suite.md](test-suite.md). Unknown: one timeout in the set-up of the Remoting `StandbyRegionTest`. Inferred: `SelfHealingTest` and `GrowthLoadTest` (CPU time; both now run alone), `SplitTimerTest` (stale metadata) and `SubscriptionHistoryTest` (SIGHUP).
+- **None of the last three runs of `.ci/run` passed.** The last two each failed two tests by chance. [Three of those](test-changes.md#after-the-last-reading) are changed, and `SealConversionLoadTest` has not run in the suite since.
+  **`HomeGroupOutageTest` is open**: with client 4.9.8, a push consumer once got nothing for 70 s after its queue's last home node was killed. It may be a product bug, and was not examined.
+- `.ci/run` takes about 19 minutes, against a goal of 15. The linters end 90 s after the unit tests, and the process tests wait for them.
+- A rolling upgrade from 0.3.0, with a rollback, had no failed send and no violation at 28,900/s from the clients of both releases.
 
 ## Due
 
-- A passing `.ci/run`, and the cause of each failure above that is unknown or only inferred. In its last failure, `BroadcastSequenceTest` timed out in the added fill of queue 1, which had moved and then been split.
-- Independent runs of the parts that had none, and of the new features under partitions and with gRPC clients. The scenarios of the earlier runs are to be rewritten as tests.
-- The replaced code under [Unfinished](#unfinished). The standby and object storage are reachable although their remaining work is open, including the possible loss of a moved shard's history in a failover.
-- Each change's own gain: the handover from slow machines, the commit window on real processes, the followers' pacing and the changes for fleets were measured only together with others, or not at all.
-- Expected-failure tests for the cases above that have none. docs/known-issues.md lacks the snapshots that loop on a full disk, the skip of a lite-pull consumer without an offset in the parent, and the console's double count of moved timers.
-- 59 tests and checkers have lost over 10 lines, and that list was not compared in full with [test-changes.md](test-changes.md). It names the 12 largest.
+- **A passing `.ci/run` on this commit.** No full run has covered it; it differs from the last run's in one test and the journal.
+- **Causes.** Unknown: `HomeGroupOutageTest`, the set-up of the Remoting `StandbyRegionTest`, and growth seeds 102703 and 200227.
+  Only inferred: `SealConversionLoadTest`, `ArchivedTopicTest`, `GrowthLoadTest`, `SelfHealingTest`, `SplitTimerTest`, `StandbyCommandTest`, `SubscriptionHistoryTest`, the exhausted ports, and seeds 112, 101015 and 101143.
+- **A second reader** for [the last three changes of tests](test-changes.md#after-the-last-reading), and for the changes after 6edbe34a: the tag of `GrowthLoadTest`, the range in `FreePortsTest`, and the allowances for searches and pauses in `ArchivedTopicTest` and the history check.
+- **Independent runs** aimed at `replacement-paused-until`, `spare-reuse`, the replacement of a stalled disk, the refusal of redeliveries, moved history with a standby, the home group's outage, the topic metrics, the earlier compaction, the two limits on requests in large clusters,
+  and the last fixes of `standby rejoin` and the switchover. The final check and the reproducers must be repeated on this commit, on an idle machine.
+- **Reachable although unfinished:** the standby, object storage and the topic sizes. The replaced code is listed under [Unfinished](#unfinished).
+- **Journal files with options and their numbers** for `split-delay`, the topic statistics, `spare-reuse` and the limits on requests in large clusters. Each has only a section or a bug's file, and one option was built.
+- **Expected-failure tests** for the cases above that have none. docs/known-issues.md lacks the slower check-back storm, and several cases of the first table, such as the reused address and the moved history of a source that is short of space.
 
 ## Open bugs
 
@@ -94,8 +100,7 @@ Each has a test that is expected to fail, unless its row says otherwise.
 | [rollback-without-witness-loses-entries](bugs/rollback-without-witness-loses-entries.md) | No fix exists; its file has the proof |
 | [retried-stock-send-stored-twice](bugs/retried-stock-send-stored-twice.md) | A duplicate; its file has the proof |
 | [grpc-stale-fifo-copies](bugs/grpc-stale-fifo-copies.md) | Partly fixed |
-| [remoting-growth-reorders-selectors-and-broadcasts](bugs/remoting-growth-reorders-selectors-and-broadcasts.md) | Fixed, except that a changed queue count reorders selectors, which has no fix and no test |
-| [core-redelivery-overlaps-key-in-drop-topic](bugs/core-redelivery-overlaps-key-in-drop-topic.md) | Fixed, except for a stopped group in a `drop` topic |
+| [remoting-growth-reorders-selectors-and-broadcasts](bugs/remoting-growth-reorders-selectors-and-broadcasts.md) | Fixed, except that a changed queue count reorders selectors, which has no fix |
 | [remoting-timers-wait-for-route-query](bugs/remoting-timers-wait-for-route-query.md) | Fixed for clients 5.x behind [stable addresses](stable-addresses.md); open without them |
 | [remoting-new-queues-wait-for-rebalance](bugs/remoting-new-queues-wait-for-rebalance.md) | Partly fixed; shares the test of the previous bug |
 | [grpc-simple-consumer-waits-for-silent-node](bugs/grpc-simple-consumer-waits-for-silent-node.md) | Fixed for clients 5.x behind [stable addresses](stable-addresses.md); open without them |
@@ -111,12 +116,15 @@ Each has a test that is expected to fail, unless its row says otherwise.
 | [storage-stale-block-served-as-another-message](bugs/storage-stale-block-served-as-another-message.md) | Fixed; its file lists three untested limits for older references |
 | [restore-added-group-acknowledges-lost-sends](bugs/restore-added-group-acknowledges-lost-sends.md) | Partly fixed; no fix exists for a group that reaches no restored node |
 | [grpc-partly-isolated-node-keeps-simple-consumer](bugs/grpc-partly-isolated-node-keeps-simple-consumer.md) | Fixed for clients 5.x behind [stable addresses](stable-addresses.md); open without them |
-| [remoting-key-search-omits-messages](bugs/remoting-key-search-omits-messages.md) | An incomplete result is marked, but an empty one cannot be. No index of `KEYS` |
+| [remoting-key-search-omits-messages](bugs/remoting-key-search-omits-messages.md) | Fixed for indexed messages |
 | [grpc-fifo-slow-on-one-key](bugs/grpc-fifo-slow-on-one-key.md) | Profiled, without an attempt |
-| [remoting-timers-late-after-rebalance](bugs/remoting-timers-late-after-rebalance.md) | New in 0.4.0; no attempt |
+| [remoting-timers-late-after-rebalance](bugs/remoting-timers-late-after-rebalance.md) | Fixed by `split-delay`, except for a member that joins during it |
 | [upgrade-paused-old-reader-reorders-key](bugs/upgrade-paused-old-reader-reorders-key.md) | New in 0.4.0; its file has the proof |
-| [storage-compaction-copies-live-timers](bugs/storage-compaction-copies-live-timers.md) | No attempt; no expected-failure test |
-| [storage-snapshots-loop-on-a-full-disk](bugs/storage-snapshots-loop-on-a-full-disk.md) | One simulator seed; not diagnosed, and no test |
+| [storage-compaction-copies-live-timers](bugs/storage-compaction-copies-live-timers.md) | Partly fixed; no expected-failure test |
+| [topic-size-is-wrong-after-a-split](bugs/topic-size-is-wrong-after-a-split.md) | New in 0.4.0; no attempt |
+| [stock-timers-late-around-moves](bugs/stock-timers-late-around-moves.md) | New in 0.4.0; no attempt, and no expected-failure test |
+| [remoting-pull-consumer-without-store-replays](bugs/remoting-pull-consumer-without-store-replays.md) | Its file has the proof |
+| [standby-fenced-name-server-keeps-clients](bugs/standby-fenced-name-server-keeps-clients.md) | Partly fixed; closing the port did not help |
 
 ## Fixed, with a remaining case
 
@@ -212,11 +220,18 @@ As of 0.3.0. [The audit](class-a-audit.md) has the present state of the further 
 
 ## Fixed
 
-In 0.4.0: [broker-election-restarts-silent-lease](bugs/broker-election-restarts-silent-lease.md),
+In 0.4.0: [switchover-skipped-after-add-group](bugs/switchover-skipped-after-add-group.md),
+[core-redelivery-overlaps-key-in-drop-topic](bugs/core-redelivery-overlaps-key-in-drop-topic.md),
+[storage-snapshots-loop-on-a-full-disk](bugs/storage-snapshots-loop-on-a-full-disk.md),
+[growth-two-cuts-break-colocation](bugs/growth-two-cuts-break-colocation.md),
+[grpc-late-attempt-rolls-back-shared-transaction](bugs/grpc-late-attempt-rolls-back-shared-transaction.md),
+[pause-omits-a-later-retry-topic](bugs/pause-omits-a-later-retry-topic.md),
+[remoting-home-group-outage-stops-moved-queues](bugs/remoting-home-group-outage-stops-moved-queues.md),
+[standby-rejoin-resends-removed-groups-records](bugs/standby-rejoin-resends-removed-groups-records.md),
+[broker-election-restarts-silent-lease](bugs/broker-election-restarts-silent-lease.md),
 [recovery-backup-fails-beside-operations](bugs/recovery-backup-fails-beside-operations.md),
 [growth-move-sends-whole-topics](bugs/growth-move-sends-whole-topics.md),
 [security-peer-handshakes-slow-replica](bugs/security-peer-handshakes-slow-replica.md),
-[standby-fenced-name-server-keeps-clients](bugs/standby-fenced-name-server-keeps-clients.md),
 [growth-commit-order-waits-after-split](bugs/growth-commit-order-waits-after-split.md),
 [growth-timer-overlaps-key-across-seal](bugs/growth-timer-overlaps-key-across-seal.md),
 [growth-open-transaction-exhausts-quota](bugs/growth-open-transaction-exhausts-quota.md),

@@ -29,6 +29,8 @@ A recreated topic can put a name into any group, which does not know the old que
 
 ## Splits
 
+Routes [announce](bugs/remoting-timers-late-after-rebalance.md#design-announce-the-child-before-the-split) a child before it has keys.
+
 | Consumer | Rule | Why not otherwise |
 |---|---|---|
 | Any | A pull is served for one hash range. Fetches name it, a tail is verified after it joins the stream, and a split ends a waiting pull | A filtered response that counted as unfiltered would skip a child's messages |
@@ -41,6 +43,7 @@ A recreated topic can put a name into any group, which does not know the old que
 | With | Behavior | Test |
 |---|---|---|
 | A move | Names, bases, locks, ids and open transactions stay | `ShardMoveTest`, `MovedMessageTest`, `OffsetSequenceTest` |
+| An outage of the home group | [Moved queues keep working](bugs/remoting-home-group-outage-stops-moved-queues.md) | `HomeGroupOutageTest` |
 | A failover or reconnection | Fences and ancestry are replicated. Served offsets are lost, which repeats messages | `OffsetSequenceTest` (reconnected members) |
 | A reset | An inherited commit needs the same confirmation as any other | `KeyLeaseTest`, `OffsetSequenceTest` |
 | A backlog at each step | No kind of consumer skips a message, and orderly ones keep each key's order | `GrowthLoadTest` |

@@ -89,6 +89,10 @@ a seek backward just before a reset let a prefetched message's commit skip the r
 through killed nodes and consumers, native consumers, resets, dead letters, splits and moves, and at format version 3. One of its first 450 runs failed: a dead letter between
 `DefaultMQPullConsumer`'s query and its pull raised the watermark, and the pull replayed part of a key. That pull is now moved.
 
+A `DefaultMQPullConsumer` that had reconnected since its last report replayed part of a key until its next commit was refused, and its requests were thought to equal a tool's. They do, but its memory does not:
+request 221 returns its offset table without side effects (`MQClientInstance.getConsumerStatus`, in 4.9.8 and 5.5.1). If a pull below the watermark is to be served on a connection without a commit, the node now asks,
+for up to 1 s. An offset below the watermark counts as a commit. `PullConsumerScenarioTest#reconnectedConsumerFollowsAResetBeforeItsFirstReport` failed without that.
+
 ## Cost
 
 One round trip to the leader for a connection's first pull of a queue, for each seek, and for each pull before the end of the ranges. One command for each move, each confirmation, and each lite-pull seek below the queue's end.
@@ -97,7 +101,7 @@ Below format version 4, a reset through the consumer's own node now prevails ove
 ## Remaining work
 
 - The count of repeated seeks comes from the connection.
-- A `DefaultMQPullConsumer` that a change has passed, and that has reconnected since its last report, is served below the watermark until its next commit is refused. Its requests until then equal those of a tool that reads history.
+- A pull consumer that is behind, keeps its offsets outside the client's offset store, and has not committed on its connection is [served as a tool is](bugs/remoting-pull-consumer-without-store-replays.md). Nothing in the client distinguishes it from one.
 - Two changes within one report interval join their stale offsets. A pull consumer's commits are then ignored until its replay has passed them all.
 - `ClientOffsets` still holds starts, moves of broadcast consumers, of earlier epochs and of format version 3, and the mark of a refused commit. The pause of a replay keeps its 20 s limit. The table replaces neither, so neither can be deleted.
 - The [VIP channel](bugs/outside-remoting-vip-channel-fails.md) needs an identity for its second connection.

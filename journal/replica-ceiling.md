@@ -106,7 +106,7 @@ begins with a count of all 44 million references. That is at most 45 MB/s, and o
 7 GiB stalled in the same way. There, scans of the timers were 21% of the leader's replica thread.
 
 By this calculation, a budget of eight times the dense part avoids the stall; that was not run. A shop's timers are a seventh of its log and are compacted as they age, which a preload
-cannot reproduce in less than 30 minutes. The fix is for compaction to keep segments that are almost all live, instead of copying them. That needs a log with holes, and was not built.
+cannot reproduce in less than 30 minutes. The fix is for compaction to keep segments that are almost all live, instead of copying them. That needs a log with holes, and was not built; [an earlier and faster copy](compaction.md#a-prefix-of-live-timers) was.
 
 ## What stands in the way
 

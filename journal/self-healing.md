@@ -25,7 +25,19 @@ Neither a Raft message nor a client request names a group, because until now an 
 | Sender | Without a fence | Fence |
 |---|---|---|
 | A paused leader whose follower has since joined another group | Raises that group's term, and could overwrite its log | `HELLO` names the sender's group |
-| A client with old metadata | Its send is acknowledged by the wrong group, in a queue with the same id | `IDENTIFY_GROUP` opens each connection in a cluster with spares |
+| A client with old metadata | Its send is acknowledged by the wrong group, in a queue with the same id | `IDENTIFY_GROUP` opens each connection. It did so only if the metadata had a spare, which outdated metadata need not have |
+| A client of 0.3.0, or a Remoting client before 4.9.5, which names no broker | The same. A pull would also commit its offset in the wrong queue | None is possible for all of them, so by default an address serves one group: `spare-reuse` |
+
+Later Remoting clients and gRPC clients name the broker or no queue at all, and any node forwards for them. For the others, these options were compared by reading the clients' source:
+
+| Option | Assessment |
+|---|---|
+| Infer the expected group from a 0.3.0 connection's `EXCHANGE_COMMIT`, or from its third status probe | Sound for that client, and delays each connection by 150 ms. A Remoting pull before 4.9.5 has only a topic and a queue number, and its route came over another connection, so nothing can be inferred. Not built |
+| Reuse a node after a quarantine | A client can be paused for longer. Not built |
+| Reuse nodes until the cluster has seen such a client | A node can answer one and crash before it has reported that, and an upgraded cluster has always seen one. Not built |
+| **The controller records the groups that each address has left, and offers it to no other** | Chosen. `replacedNodeServesOnlyItsFormerGroupByDefault` failed before. The cost: a returned node no longer refills the common pool, until the operator sets `spare-reuse=any-group`. The health issue names that setting |
+
+The rule covers the controller's choices. An operator who gives an old address to `add-group` or `replace-node` reuses it, as with 0.3.0.
 
 A released node also renews its directory id, since a lagging replica may still list the old one as a voter.
 
@@ -36,6 +48,8 @@ A released node also renews its directory id, since a lagging replica may still 
 | Controller failover | The new leader counts silence from zero, so a replacement can start one delay later. A running one needs no controller |
 | The old node returns | It votes until its successor has caught up, hands over any leadership, and is then erased |
 | The spare dies | It is replaced after the delay, by the old node if that has returned |
+| A stalled disk | The node reports how long its oldest log write has waited, and counts as missing for that time. Its own report suffices. It is neither a spare nor erased until the disk recovers. A full disk is no stall |
+| A rollback to 0.3.0 | That release cannot read `group-id: none` or a `disk-budget` in percent. `add-spare` and `add-group` write the first such value to a directory only if the running controller has format version 4 |
 | A partition | Nothing happens unless both leaders miss the node. Otherwise as above |
 | A zone or over a fifth is missing | An alert. The delay restarts when that ends, because nodes return one by one |
 | No majority | No leader reports, so nothing happens |
@@ -102,7 +116,5 @@ No run had a failed send or a violation.
 
 ## Remaining work
 
-- A client of 0.3.0 does not identify the group. It can reach the wrong one only if its metadata, which it refreshes every 10 s, predates both a node's replacement and its leadership of another group.
-- A node that answers, but whose disk has stalled, is not replaced.
 - A replaced node whose group a restore has given up is never erased, since its copy might be the last, and health does not name it.
 - The random runs do not combine spares with restores; `SelfHealingTest` does so once. Nothing tests spares beside a standby region.

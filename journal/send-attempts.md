@@ -53,6 +53,7 @@ and is never reported as a success or a refusal.
 - A ping's answer before the deadline was to show a gRPC receipt. A delayed first request of a connection has no known age, so `ResetCounter` looks for the client's cancellation instead.
 - `CrossGroupRetryTest` repeats a send whose response the transport has read, as happens behind a proxy, and failed. A recall now also looks up the generated call id.
 - Rows over 10 minutes older by due time were ignored. In seed 49 of that build, a node's median clock lagged a skip of time, and a recalled copy arrived. The born time must now agree.
+- An overtaken attempt was to fail no other send. A pipelined successor then [passed it](peers-0.4.md#pipelined-sends-were-reordered).
 
 ## Results and cost
 

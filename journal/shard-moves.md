@@ -111,11 +111,10 @@ The freeze takes four commits. The source fires no timer and applies no decision
 
 ## Limits
 
-- The outcome of a decision or a firing stays in the group where it happened. After that group's removal, a repeated request gets `GROUP_NOT_FOUND`.
+- The outcome of a decision or a firing stays in the group where it happened. After that group's removal, a repeated request gets `GROUP_NOT_FOUND`, or `TRANSACTION_NOT_FOUND` if the id names another group.
 - A cancellation of a moved timer reads its bucket in the owner, and is sent to all groups.
-- The console and the pending-timer metric count a copied timer in both groups, until the source has swept its bucket some seconds after the move.
 
 ## Remaining work, in order
 
-1. Shorten the handover of a large shard; see [move-cost.md](move-cost.md).
+1. Shorten the handover, whose costs for each topic now dominate; see [move-cost.md](move-cost.md).
 2. Let timers fire and decisions apply outside the frozen shard.

@@ -32,6 +32,8 @@ The planner moves load from the busiest to the idlest group until all are within
 | Parts of at least an eighth of the mean (chosen) | Under 150 shards after growing from 1 to 25 groups one at a time. Each step moves 0.89 to 1.25 times its share of the keys |
 | Fixed slots | A queue for each topic and slot; see shards.md |
 
+A part that moves is then divided into [units](move-cost.md) of at least 2,000 queues, so a group with 30,000 queues can have 15 shards.
+
 A whole shard is preferred to a cut within 25% of the wanted load. A cut shifts by up to 3% of the mean to the hash where most topics already have a
 queue boundary, so default topics often keep their count. Adjacent shards that stay in one group need no queue boundary between them, so a
 one-queue topic in a cluster that has shrunk to one group has one queue. Shards are never merged, because stock clients know them by name.

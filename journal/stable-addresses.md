@@ -46,8 +46,25 @@ The nodes, the proxy and the clients shared three cores of a busy machine. Each 
 | Back again | 1.0 to 1.1 | 1.1 to 4.2 | |
 | Cut off from another group, with its whole group | | 2.9, 5.1, **5.3** | Simple: until the partition ends |
 
-The gRPC figures are mostly the lease of the failed node's member, 2.7 s, and the first start of the substitute's adapter. The last row had six nodes on the three cores,
-and its slow runs were not examined.
+The gRPC figures are mostly the lease of the failed node's member, 2.7 s, and the first start of the substitute's adapter. The last row had six nodes on the three cores.
+
+Its slow runs had a cause in the product. A consumer's first poll at a node on the side without the controller waited 2.5 s for the latest metadata, and that node's new member then waited another 2 s for the same.
+With timestamps in the adapter, one such run had the member at 2.5 s, its first message 2.05 s later, and the last timer at 5.0 s. Seven runs took 2.8 to 5.0 s, two of them above 4.5 s.
+A node's member now starts from the cached metadata, which the poll has just refreshed. `EmbeddedMemberScenarioTest` failed without that. Seven runs then took 0.7 to 3.1 s, on the same busy cores.
+
+## Client 4.9.8
+
+No node can end this client's wait after a FIN. From its source:
+
+| Fact | Where |
+|---|---|
+| Waiting pulls fail early only in `failFast`, whose only caller is the handler of the client's own `close`. There is no handler of `channelInactive` | `NettyRemotingClient.NettyConnectManageHandler` |
+| The client closes a channel after a read error such as a reset, an undecodable frame, or a synchronous request's timeout. All need a channel that is still open; the next request replaces a closed one without `close` | `NettyDecoder`, `invokeSync`, `createChannel` |
+| Otherwise a pull ends 31 s after it was sent, and a queue has one pull at a time | `scanResponseTable`, `DefaultMQPushConsumerImpl.pullMessage` |
+
+A killed or paused node can send neither a reset through the proxy nor a frame. The substitute hears from the client only at its next offset report, up to 5 s later, which is already too late.
+It could then complete a lost pull by guessing its `opaque`, since responses are matched across channels, but a wrong guess fails another request, such as a send. Answering idle pulls with an error would leave none waiting,
+but delays each message by up to 3 s and does not help a busy queue. So this needs a proxy that resets its clients' connections. Only HAProxy 2.6 was tried.
 
 ## What failed
 

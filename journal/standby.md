@@ -50,6 +50,7 @@ What a promise depends on, the epoch and its voters, is in each group's log and 
 | A leader's or a region's crash at each step | The switchover finishes | `SwitchoverScenarioTest`, `StandbyTest` (each I/O call), `StandbyRandomFaultTest` |
 | A region's loss during a switchover | A failover to either region ends it. A group that had handed over leads again once fenced, so it can be read | `FailoverScenarioTest`, `StandbyTest` |
 | A move | The target asks for the decision only once its standby has the last page, and freezes only while that is under 300 ms behind. So a source that has handed over implies a complete target, in the standby too | `FailoverScenarioTest`, six steps with either group lagging. Without the two rules, the six with a lagging target lose an open transaction |
+| A moved shard's history | The target tells the source what it still needs only once its standby has that state, so the source keeps the history, and cannot be removed, until then. A source that is short of disk space does not wait, by invariant 1: such a group deletes consumed history early anyway | `FailoverScenarioTest#historyOfAMovedShardSurvives...`, which lost all 20 messages before; `QueueHistoryTest#releaseWaitsForTheOwnersStandby...` |
 | A split, a reset, a dead-letter move | Log commands, so they continue after a switchover. After a failover, as after a restore | The checked workload; none for a reset |
 | An open transaction, a pending timer | Checked back and cancelled in the other region | `SwitchoverScenarioTest` |
 | The same after a failover | `rejoin` repeats the old region's decisions and cancellations from its log, and lists those that do not hold | `StandbyCommandTest` |
@@ -95,7 +96,6 @@ All are from three cores of a busy machine, which ran both regions and the gener
 2. Add a second region to the seeded simulator's random runs. Scenarios and the Raft simulation cover it now. `MemoryFileSystem` cannot rename a directory, so the end of a rejoin runs on real processes only.
 3. `rejoin` asks the operator to decide the open transactions that only the old primary has. It could send their checks under the old ids instead.
 4. A standby that falls behind the primary's retained log restarts its own. Its relay is rebuilt first, but the other replicas then are together, so for a while one replica has a state.
-5. By reading, and not reproduced: a source may delete a moved shard's consumed history before the target's standby has its copy, so a failover could lose that history. The release should wait for the standby, as the handover does.
-6. `add-group` does not extend the standby, and `remove-group` leaves the other region's processes running. `cluster restart` restarts the primary only; upgrade the standby first, node by node.
-7. Spares do not replace standby nodes, and the standby's controller replicas are placed without zones.
-8. After a failover, the objects of the earlier owner are never deleted.
+5. `add-group` does not extend the standby, and `remove-group` leaves the other region's processes running. `cluster restart` restarts the primary only; upgrade the standby first, node by node.
+6. Spares do not replace standby nodes, and the standby's controller replicas are placed without zones.
+7. After a failover, the objects of the earlier owner are never deleted.

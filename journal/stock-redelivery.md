@@ -35,12 +35,11 @@ A reader's `epoch` was unused and carries that request, which a node of 0.3 igno
 | A pull before the connection's heartbeat | It stops at the copy, since its tags are unknown | |
 | A gRPC FIFO group | The embedded member orders it, and loads its body like the connector | `DeliveryAttemptTest` |
 | A split or a move | The copy is an ordinary record of its key. A queue's index survives both | |
-| Nodes of 0.3, or sealed queues | The retry topic: such a node would deliver the copy to every group | |
-| A member of 0.3, or a stopped group whose last member was one | A letter with a key is redelivered as its original, or else through the retry topic | None |
-| A stopped native group of this release | The copy waits in its backlog, unless the topic drops backlog | `DropPolicyScenarioTest`, `SubscriptionScenarioTest` |
-| A stopped stock group | The copy waits in its backlog, unless the topic drops backlog | `RedeliveryTest` |
+| Nodes of 0.3, or sealed queues | Refused, or with `--unordered` the retry topic: such a node would deliver the copy to every group | |
+| A member of 0.3, or a stopped group whose last member was one | A letter with a key is redelivered as its original, or else [refused](bugs/core-redelivery-overlaps-key-in-drop-topic.md) | `DropPolicyScenarioTest` |
+| A stopped native group of this release | The copy waits in its backlog, or is refused if the topic drops backlog | `DropPolicyScenarioTest`, `SubscriptionScenarioTest` |
+| A stopped stock group | The copy waits in its backlog, or is refused if the topic drops backlog | `RedeliveryTest` |
 
 ## What remains
 
-1. A running member of 0.3 gets the copy of an expired original from the retry topic. [Its bug's file](bugs/core-redelivery-overlaps-key-in-drop-topic.md) has the reason.
-2. A pull that precedes its heartbeat, and a copy across a split or a move, have no test.
+A pull that precedes its heartbeat, and a copy across a split or a move, have no test.

@@ -545,5 +545,67 @@ A model that wrote none of these changes has read them.
 | `SelfHealingTest` | It failed once in the suite with 315 failed sends of an unrecorded kind. On one core it has thousands of unsent messages and no refusal, and on two it passes. A change to ignore unsent messages was rejected, because it hid a slow broker. Its assertions stay, and its two tests under load now run alone |
 | `ArchiveTest#removalOfTheSource…` | A new test, whose limit rose from 1,000 to 5,000 steps after it failed. Its fixture copies one message in a step |
 
-`BroadcastSequenceTest` is unchanged, and **fails by chance**: once in the suite, for lack of a message in queue 1. In two of three probes, the split had given that queue's only message to its child, and in none was the message missing.
-Filling queue 1 again after the split (ce1d127b) timed out after 70 s in its only run, for an unknown reason, and was reverted. The first pulls on a node answer "not found" with a maximum offset of 0. A bug of the product is not excluded.
+With the [split delay](bugs/remoting-timers-late-after-rebalance.md), the shared cluster of `rocketmq-tests`, `GrowthLoadTest`, `PositionRun`, `SubscriptionRun` and `StockConsumerScenarioTest` set it to 0, so their splits are as before.
+`SplitTimerTest` is rewritten: its expected failure required a consumer that never queries its route to find a child. Each consumer now queries it once, during the delay, and has the same limit of 5 s.
+
+`BroadcastSequenceTest` failed by chance. All three causes were in the test, whose assertions are unchanged. It then passed 10 times in a row, in 13 s each.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Queue 1 had no message | The split gave its only message, whose key is random, to its child | Queue 1 is filled after the split too |
+| That second fill timed out, with "not found" and a maximum offset of 0 | The fill's observer pulled without a heartbeat or an expression, which only a push consumer does, and so counted as a broadcast one. A parent [defers](remoting-growth.md#splits) such a consumer for 2 minutes unless it starts the children, and a deferral states no offsets. The move and the cold node played no part | The observer pulls with an expression, as a pull consumer does |
+| It took 58 s | For the same reason, the node asked the observer for its offset table at its first pull of each of three children. `RawClient` does not answer, so each waited for the timeout of 10 s | The same |
+
+## Redelivery and the reuse of spares
+
+| Test | Change |
+|---|---|
+| `DropPolicyScenarioTest#redeliveryToAStoppedGroupInADropTopicOverlapsNoCallOfAnotherMember` | It was an expected failure. It now requires that each redelivery is refused and stays listed, repeats them once the members run, and keeps its assertions |
+| `AutomaticReplacementScenarioTest#pausedLeaderResumes...` and `#clientWithOldMetadata...`, `SelfHealingTest#lostNodesAreReplaced...` | They set `spare-reuse=any-group`, since they need a node that changes its group |
+| The simulator's seeds with spares | Half of them set it |
+
+## Second reading of the changes since 416b3305
+
+A model that wrote none of them read each hunk that removes a line from a test, and every hunk of the simulator's main code, up to 6edbe34a. That includes the changes above for the split delay, `BroadcastSequenceTest`, redelivery and spares.
+It ran only the restored test. It did not read new tests, except as replacements, nor the scripts in `tools`.
+
+| Test | Verdict |
+|---|---|
+| `SplitTimerTest` | The new cases are stricter, with seven consumers and the same 5 s. But the rewrite dropped a passing case: a consumer that finds a child only after the split gets its timers. **Restored** as `#memberThatMissesTheDelay…` |
+| Simulator: `TransactionResolver` (seed 112) | Weaker, and left so. After any group's removal, it accepts `TRANSACTION_NOT_FOUND` for every reported decision, also one that a remaining group has made and should remember. Undecided transactions, runs without a removal and the deliveries of P3 are checked as before. The limit is now in the [guarantees](../docs/guarantees.md) |
+| Simulator: `HandlerCalls` | Weaker, as the documented interrupt requires, and narrow: the call must have run for 5 s, and an operator must have tried to dead-letter its own message. A refused attempt counts too. The main workload has no exemption |
+| Simulator: `GrowthOperator.isSettled` (seed 100854) | As strict: one exact size, now that for the final groups. It calls the product's `countMembers`, so it cannot notice a wrong rule, which `ClusterLayoutTest` checks |
+| Simulator: `spare-reuse`, sealed queues | Stricter: both values of the setting occur, and upgrades with growth check a conversion. The new draws change what those seeds do |
+| `split-delay` of 0 | As strict, since consumers find a child after its split, as before. `GrowthHistoryTest` and the simulator's seeds keep the default |
+| `BroadcastSequenceTest` | As strict. The consumer's requests and assertions are unchanged. Only the observer's pulls and the fill changed |
+| `HandlerPoolTest#batchThatSwallowsTheInterrupt…` | As strict: an acknowledged, interrupted batch still loses `b1`. With one worker, the batch always has both keys |
+| `FixedSeedsTest` | As strict. The growth seeds moved to `GrowthSeedsTest`, with the same range and assertions. Only the threads and the heap grew |
+| `BlockedRebuildTest`: slow chunks | As strict: the same 1.2 s, in a shared method. The slow snapshot under load is a new test, which also compares the bodies |
+| `GrowthScenarioTest#moveCompletesWithoutTheController…` | As strict. It asks the one surviving founding member, and two are down as before |
+| `GrowthScenarioTest#rebalanceSeparatesTwoBusy…` | As strict about the rebalance. Its set-up no longer requires that exactly two of four new topics are in one group |
+| `DropPolicyScenarioTest#redeliveryToAStoppedGroupInADropTopic…` | As strict: all 32 messages are handled, without an overlap. It passes by a refusal, so a stopped group in such a topic gets no ordered redelivery |
+| `OperatorCommandScenarioTest#deadLetterThatIsRefusedAfterItsCheck…` | As strict. Its timeout is 5 s instead of a random one from 1 s, which could end within the partition of 1.5 s, before the expected refusal |
+| `SelfHealingTest`, two cases of `AutomaticReplacementScenarioTest`: `any-group` | As strict for that value. The default has `#replacedNodeServesOnlyItsFormerGroupByDefault` |
+| `ArchiveReplayTest`, `KeySearchTimeLimitTest`, `ArchitectureTest`, `RejoinAfterGroupRemovalTest`, `StandbyRegionTest`, `MergeScenarioTest`, `StockRequestScenarioTest`, `GrowthHistoryTest`, `ObjectStorageTest` | As strict or stricter: the former cases and assertions remain, with shared set-ups |
+
+The other changes follow a new signature or getter.
+
+It also read the remaining tests that have lost more than 10 lines since 55118199.
+
+| Test | Verdict |
+|---|---|
+| `ReleasedDataTest` | Stricter. The verification and the restart moved to `ReleaseArchive`, and it checks the imported subscriptions and the data of 0.4.0 |
+| `SplitTransactionScenarioTest`, `RetentionServiceTest` | Stricter: four expected failures pass with their assertions |
+| `SplitTopic` | A move has the same 30 s, and the checker no longer expects sealed queues, which is stricter. It no longer asserts a seal, since there is none |
+| `ScriptedBrokerGroup` | It now serves `BEGIN_LEAVE`, so the client's tests no longer cover its refusal at format version 1, at which no group serves |
+| `AssignmentTest`, `TestMember`, `OperatorCommandScenarioTest`, `LocalReplicatedLog` | Renames, and the removal of a method that the interface has lost |
+
+## After the last reading
+
+No second reader has seen these changes. Each test failed once in the suite, at e465c78f or 92c36efd.
+
+| Test | Failure | Change |
+|---|---|---|
+| `OffsetSequenceTest`, `RequestSequenceTest` | A lock request on the busy machine got the new error after 850 ms | They repeat it up to six times, as the stock client would. Their assertions on the locks are unchanged |
+| `ArchivedTopicTest` | After a restore, a split topic's lag was 6,263 instead of 6,200. The inferred cause is the documented estimate for an index that is not read within a second | It waits for the exact value |
+| `SealConversionLoadTest` | A key's first two messages were handled in reverse order. Its gRPC consumer group was not FIFO, so nothing promised that order. That this is the only cause is inferred | The group is FIFO. It then got no new message in 70 s before the conversion, presumably behind the sealed queues' open transactions, so that step now waits for any message. The final assertions are unchanged |

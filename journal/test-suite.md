@@ -27,3 +27,68 @@ So `bin/test --fast` needs about 5 minutes. `FixedSeedsTest`, on four threads, i
 
 With several JVMs, each class of the stock clients' suites gets its own cluster, so classes no longer disturb each other. Nodes without the optimizing compiler meet other
 races than released ones; `integration-tests` keeps it.
+
+## From 977 s
+
+The suite grew to 977 s. That run's logs were lost, so its critical path was reconstructed from parts, all on a busy machine. The changes' effect on the whole suite was not measured separately.
+
+| Part | Measured | Change |
+|---|---|---|
+| The build | 294 s and 930 core-seconds with the linters, as a chain of nine modules. 33 s without them, at another time | The tests start after a build without linters. The linters have a second build, beside the unit tests |
+| The Spring projects | 75 s within that build. `-Dinvoker.skip` had no effect, because the plugin's configuration overrides it, so `--fast` ran them too | They run among the process suites |
+| `FixedSeedsTest` | 196 s on three cores, and 54 s for the seeds with growth, one after the other on at most four threads | Two classes with ten threads each, which retain up to 1.5 GiB |
+| The other simulator tests | 1,420 core-seconds; the longest class took 155 s | 12 JVMs instead of 9 |
+| The process suites | Since the run of 632 s, `integration-tests` has grown from 19 to 35 classes, `rocketmq-tests` from 43 to 53, and `rocketmq-4-tests` from 18 to 27 | One more JVM for each: 20 at once instead of 17. Two JVMs of `rocketmq-tests` saturated three cores that also ran other tests, so there is little room for more |
+| The order of classes | That of the file system, so a class of two minutes could start last | `.mvn/slow-tests.txt` comes first. Its simulator classes are measured; most others were chosen by their number of serial tests |
+
+This lists the slowest classes of the last run:
+
+```sh
+sed -n 's/.*Time elapsed: \(.*\) s -- in .*\./\1 /p' target/test-logs/*.log | sort -rn | head -40
+```
+
+Surefire's `balanced` order starts the classes without statistics first, so `bin/test` writes an entry for every class.
+
+Not done: keeping a stock suite's cluster from one class to the next would save about 24 core-seconds for each of 80 classes, but lets them disturb each other again.
+
+## Tests that failed by chance
+
+`HandlerPoolTest#batchThatSwallows...` needs both keys in one hung batch. If the first worker is preempted while it collects the batch, the next poll starts a second one, which takes the other key. That is allowed, and the test then waits forever.
+With 12 copies of the scenario on three cores, that happened in 1 of 22,517 runs, and with the executor of one thread that the test now has, in none of 44,022.
+
+The timeout in the set-up of the Remoting `StandbyRegionTest` was **not reproduced**, and its cause is unknown. One of its tests passed three times beside itself on three cores (36 nodes, 82 to 88 s), and six times (72 nodes, 237 to 243 s).
+So a lack of CPU time alone is an unlikely cause. A further run beside nine busy loops was ended after 200 s without a result. A stalled disk was not tried.
+
+## The first run with 20 JVMs
+
+It ran beside other load, at a load average near 90. The linters took 262 s, the process suites 693 s, and the `idle-machine` tests, which passed, 53 s. Three causes made process tests fail.
+
+**No free ports** (`SplitTimerTest`, `LeaderOutageTest`). A reservation outlives its cluster, because a test may restart that. Each JVM kept its last 32, so 20 JVMs could keep 23,000 ports of a range of 9,000,
+and a selection gave up after 100 random candidates. That follows from the code; the run's reservations were not recorded. The range of small selections now has 16,000 ports, a process keeps at most 512, and after the random
+candidates a selection tries every one from 10,000 to 32,000. In a model with selections of 4 to 36 ports and three seeds:
+
+| Version | Processes | Selections | Failed |
+|---|---|---|---|
+| Before | 20 | 400 | 58 to 69 |
+| Now | 20 | 20,000 | 0 |
+| Now | 30 | 20,000 | 0 |
+
+So the suite's 18 JVMs keep at most 9,216 of 22,000 ports. That is a margin, and no proof against every fragmentation. Releasing the ports when a cluster closes was rejected, since it reopens [the collisions](bugs/test-ports-collide.md).
+
+**A switchover that was not refused** (`StandbyCommandTest`) was [a product bug](bugs/switchover-skipped-after-add-group.md).
+
+**A send timeout** (`GrowthLoadTest` with client 4.9.8). The node logs had been deleted, so a failed test now keeps its temporary directory. The stock clients' log shows that group 0 answered and delivered throughout the 10 s.
+On six cores of a busy machine, the test's first three bursts of 19,200 sends took from 0.3 to 7.5 s. A trace of the producer showed `OVERLOADED` refusals of one second each in the slow ones, up to four in a row:
+the leader admits a batch of 4,400 sends whole, and then no more while its backlog's delay is high. That is [the design](rocketmq-overload.md), and the test has five consumer groups. That the same caused the timeout is inferred, since none
+occurred in these runs. The test is unchanged, but now has the tag `idle-machine`. The first guesses, a stalled disk and a timer of 5 s (two bursts took 5,633 and 5,641 ms), were wrong for the traced bursts.
+
+| Module | Sum of its classes | JVMs then | JVMs now | Sum for each JVM now |
+|---|---|---|---|---|
+| `integration-tests` | 2,954 s | 5 | 5 | 591 s |
+| `rocketmq-tests` | 2,662 s | 5 | 4 | 666 s |
+| `rocketmq-4-tests` | 1,301 s | 3 | 2 | 651 s |
+| `grpc-tests` | 1,694 s | 3 | 3 | 565 s |
+| `cli` | 1,091 s | 2 | 2 | 545 s |
+
+The two stock suites lose a JVM each, which lowers the load and keeps them below 693 s. `integration-tests` took 100 s more than its share, because `SealConversionTest` (206 s) started among the last.
+`.mvn/slow-tests.txt` now has every class of at least 60 s in that run, by descending time, after the two classes with ten threads. The effect of these changes was not measured.

@@ -138,3 +138,60 @@ The next run had three such warnings. The cause is unknown.
 - **A group without a spare replica has nowhere to go.** With one node down, the slower of the other two is in every commit.
 - **Synchronous callers collect at the slowest group**, so its latency becomes every group's.
 - A client still needs one connection for each leader. It now closes the others after 10 s without use, which lowered a generator's connections from 1,058 to 906.
+
+## Questions for the release
+
+One machine cannot hold 999 nodes, or cut a zone's power. Do 333 groups still start, route and fail over, now that the controller has shards, subscriptions and a node registry?
+On the final code, what do 24 groups do for five minutes, when a zone loses power at the peak, when a group is added at the peak, and at saturation against one group?
+
+## 333 groups
+
+999 nodes shared 72 machines, with `--memory-budget 768MiB --disk-budget 448MiB --thread-count 1`, and four generators ran `many-groups.yaml`. In each run under load, the machine with the controller's leader was cut off and lost power.
+**Two kinds of request grew with the square of the cluster.** Both were new in 0.4.0, and neither shows with 24 groups.
+
+| Code | Healthy after | Sockets on a machine | Acknowledgement p50; p99; slowest | Latest timer |
+|---|---|---|---|---|
+| ec91c819 | Not after 200 s; most groups had no leader | 24,000 | | |
+| Each node asks 9 others a second for their release, instead of all | 35 s | 28,000 | 49 to 51 ms; 460 to 510 ms; 6.7 s | **5.07 s, twice** |
+| The [fallback for a slow controller](subscription-metadata.md) also backs off by 40 ms for each group beyond 24 | 32 s | 1,946 | 15 to 20 ms; 113 to 194 ms; 1.3 s | 0.9 s |
+| [0.1.0](runs-0.1.md#333-groups), on other machines | 47 s | | 15 ms; 111 ms; 3.1 s | 1.8 s |
+
+After the first fix I suspected the same check, and then the metadata gossip. The idle connections' byte counts, all multiples of an empty request's 12 bytes, identified the second cause.
+No send failed. **The last run had three generators**: the fourth one's topic creation failed with "takes effect only when the controller is reachable again", before the fault, and was not examined. A node still logged a stalled disk now and then.
+With hundreds of groups and no controller, messages now expire up to 12 s later. A fleet of 20,000 clients was not run; each still needs a connection to every leader that it uses, so it would reach a node's limit of 20,000 descriptors.
+
+## The release: 15093db7
+
+24 groups in three zones, with the method above. All runs are single, and none had a violation.
+
+| Run | Result |
+|---|---|
+| 700,000/s for 300 s | 701,000/s, no failed send. p50 25 ms, where two bare round trips took 20 ms with a p99 of 58. The median generator's p99 was 75 to 99 ms in 23 of 30 windows, and **0.9 and 2.9 s** in the worst two |
+| `flash-sale` at saturation, 30 s | 1,918,000/s, against 111,200/s for one group on other machines of the same kind: **72% of linear** |
+| `order-pipeline` at saturation, 30 s, without pending timers | 360,000 orders/s, against 22,200 for one group: 68%. The generators had 6,300 to 17,700 |
+| A 25th group at 700,000/s, with 720 topics | Done in 27 s, with loads of 0.95 to 1.07 times the mean. No failed send; the slowest took 3.5 to 5.6 s, and the worst window's p99 was about 1.8 s |
+| The same with `flash-sale`'s 7,200 topics | **Nothing moves**: the splits would need up to 271,200 of the 200,000 queue ranges, and the command says so. One further try is void, because I had left such topics behind |
+| `three-failures.yaml`, with one zone of 24 nodes cut off in the second of the burst and the producers' return | The elections ended within 2 s. The burst was at most 2.6 s late, and the open transactions were resolved in at most 3.6 s. **The p99 was 13 s** in that window, 7 and 4 s in the next two, and 1.2 s in the last. 75,406 sends failed, all of one generator that was seconds behind before the fault |
+
+After the zone's loss, one generator's rate fell to half or three quarters for 17 s, and then exceeded its schedule by half. Its cause is unknown, since that run had no samples of the hosts. That generator was already 7% below its rate for 30 s before.
+
+The table has 50 s of the first run. Times are in ms, and the last three columns rank the 24 leaders or 48 followers by their means.
+
+| Phase | Limit | Typical | Slowest 1% | Median machine | 90% | Last |
+|---|---|---|---|---|---|---|
+| Schedule to acknowledgement | 4.9 quiet; 20.7 under this load | 25 | 82 to 95 | | | |
+| Arrival at the leader to acknowledgement | 2.9 | | | 8.9 | 13.6 | 21.2 |
+| Of that, waiting for the replica thread | 0 | | | 1.7 | 2.4 | 2.7 |
+| Of that, writing; replicating | 0.4; 2.9 | | | 3.4; 3.3 | 4.9; 4.9 | 5.7; 6.0 |
+| A follower's sync | 0.4 | | | 0.8 | 1.4 | 3.3 |
+
+| Share of the machine's time: median (90%) | Leaders | Followers | Generators |
+|---|---|---|---|
+| Computing in user mode, with the tunnels' | 19% (20) | 12% (13) | 15% (18) |
+| In the kernel and interrupts | 41% (42) | 24% (26) | 29% (31) |
+| Withheld by the host | 2% (10) | 4% (17) | 4% (9) |
+| Idle | 37% (39) | 59% (65) | 50% (56) |
+| The disk is busy | 23% (26) | 20% (25) | 22% (27) |
+
+The last leader had just taken over from a machine whose host withheld about half of its time. That machine had held every generator's callers for 7 s, which is the worst window. The other slow windows were not attributed.
+What stands in the way is unchanged: packets, and the slowest group's latency becoming every group's.

@@ -10,7 +10,9 @@
   <description>The deterministic simulator</description>
 
   <properties>
-    <test.forkCount>0.3C</test.forkCount>
+    <test.forkCount>0.4C</test.forkCount>
+    <!-- Ten seeds at once retain about 1.5 GiB. -->
+    <test.maxHeap>3g</test.maxHeap>
   </properties>
 
   <dependencies>

@@ -21,6 +21,7 @@ final class ArchiveReplay {
   private static final int TOPIC_COUNT = 300;
   private static final int QUEUE_COUNT = 100;
   private static final int BODY_BYTES = 1024;
+  private static final int TOPIC_PASS_COUNT = 3;
   private static final int MAX_PENDING_SENDS = 4096;
 
   private ArchiveReplay() {}
@@ -31,6 +32,12 @@ final class ArchiveReplay {
       switch (arguments[2]) {
         case "fill" -> fillTopics(client, topics);
         case "first" -> readFirstMessages(client);
+        case "1" -> {
+          // The first pass mostly measures the compilers of the client and of the node.
+          for (int pass = 0; pass < TOPIC_PASS_COUNT; pass++) {
+            replayTopics(client, topics, 1);
+          }
+        }
         default -> replayTopics(client, topics, Integer.parseInt(arguments[2]));
       }
     }
@@ -102,6 +109,7 @@ final class ArchiveReplay {
     int expectedCount = (int) IntStream.of(topics).filter(topic -> topic < topicCount).count();
     CountDownLatch remaining = new CountDownLatch(expectedCount);
     boolean[] areReceived = new boolean[topics.length];
+    List<String> names = listTopics(TOPIC_COUNT);
     long startNanos = System.nanoTime();
     try (Consumer _ =
         client
@@ -110,7 +118,7 @@ final class ArchiveReplay {
             .start(
                 message -> {
                   int number = message.getBodyBuffer().getInt();
-                  if (message.getTopic().equals("events-" + topics[number]) && !areReceived[number]) {
+                  if (message.getTopic().equals(names.get(topics[number])) && !areReceived[number]) {
                     areReceived[number] = true;
                     remaining.countDown();
                   }

@@ -1,4 +1,4 @@
-# A redelivered copy runs beside another call of its key (partly fixed)
+# A redelivered copy runs beside another call of its key
 
 - **Found by:** an independent model that tried to break the retention fixes.
 - **Symptom:** One ordered consumer ran a redelivered dead letter while a call of the same key was running.
@@ -18,8 +18,12 @@
   Other native groups get the original where possible. `DropPolicyScenarioTest#redeliveryToAStoppedGroupWithARetryTopicOverlapsNoCallOfAnotherMember` was an expected failure.
 - **Failed attempt:** Giving every stopped native group the original, or an error, needs no state and passed that test. It refused what 0.3.0 does for a stopped unordered group, in all three cases of
   `SubscriptionScenarioTest#stoppedUnorderedGroupGetsItsDeadLetter`, and a broker does not know whether a group is ordered.
-- **Open:** The retry topic still has the copy of an expired or filtered original for clients of 0.3, which would give an addressed copy another id or discard its tag, and serialize calls only within one member.
-  It also has that of a stopped group in a `drop` topic, whose own queue could drop it. `DropPolicyScenarioTest#redeliveryToAStoppedGroupInADropTopicOverlapsNoCallOfAnotherMember` is expected to fail.
+- **Fifth fix:** The retry topic still took the copy of an expired or filtered original for clients of 0.3, that of a stopped group in a `drop` topic, and one whose properties left no room for the origin.
+  A letter with a key is now refused in these cases and stays listed, unless the operator passes `--unordered`. No safe delivery exists for them:
+  a client of 0.3 restores a copy's id and tag only in the retry topic, whose queues have other owners than the keys' queues. In a `drop` topic, a stopped group's copy is backlog, which is either dropped
+  with its letter already resolved, or makes the topic keep everything behind it for an unbounded time. The cost is a changed default for unordered groups, which the changelog lists.
+  `DropPolicyScenarioTest#redeliveryToAStoppedGroupInADropTopicOverlapsNoCallOfAnotherMember` was an expected failure. It now requires the refusal, and redelivers once the members run.
+  `#expiredOriginalIsRedeliveredToAnOutdatedMemberOnlyIfUnordered` failed before.
 - **Failed attempt:** A member handled only the copies whose key's queue it owned, and [passed the retry queue on](../../experiments/key-exclusion/README.md)
   for the others. That test and 30 simulator seeds with growth passed. But a queue cannot move during a call, so one call of 20 s delayed the copies of
   two of three other keys until its end. A hung call must block only its own key.

@@ -12,5 +12,8 @@
 - **Second fix:** An application that committed single queues could still skip, after those 2 minutes or with 4.x. The parent now waits without a limit if the report has an offset in it.
   A 4.x client sends nothing at a commit. If its report has `autoCommit` off and the connection has not pulled the parent before the split, the child therefore starts at offset 0, which repeats its retained messages once.
   `StockRequestScenarioTest#broadcastParentWaitsForTheCommitOfALitePullConsumerInItsChild` and, with 4.9.8, `StoppedBroadcastTest#litePullConsumerThatCommitsOnlyTheParentsSkipsNothingInTheirChildren` failed without it.
-- **Limit:** A consumer without an offset in the parent is still served after 2 minutes; on RocketMQ too, a queue in which it has never committed starts at its end. A 4.x application that commits single queues
-  although `autoCommit` is on can skip if it crashes before the next automatic commit.
+- **Third fix:** Two skips remained. With 4.x and `autoCommit`, the parent continued after the child's first response, so a commit of the parent alone could pass messages that the application had not even polled.
+  The parent now waits until all inherited messages are buffered. `poll` returns responses in their order, and with `autoCommit` a polled message counts as consumed, so a restart omits only consumed ones.
+  A consumer without an offset in the parent is still served after 2 minutes, since it may never commit, but first the group's retry topic gets the attribute `uncommitted-children`. A later process of that group starts a child without an offset at 0.
+  `StockRequestScenarioTest#parentWaitsUntilAClient4HasBufferedAllInheritedMessages` and `#litePullConsumerThatFirstCommitsOnlyTheParentSkipsNothingAfterARestart` failed without them. Both script the client's requests.
+- **Not built:** Serving the parent unfiltered below the split would need no wait and no repetition, but a pull would have to merge the messages of all descendants, which can be in several groups.

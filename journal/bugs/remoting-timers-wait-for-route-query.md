@@ -7,7 +7,7 @@
 - **Fix:** A route lists such a node for 35 s more, at a broker id that no pull uses.
 - **Test:** `LeaderOutageTest#routeKeepsAPausedNodeAtAnIdThatNoPullUses`.
 - **Cost:** In those 35 s, each round of heartbeats, also that in a consumer's `start()`, waits for the client's timeout.
-- **Second fix:** [Stable addresses](../stable-addresses.md), with which client 5.5.1 was at most 2.5 s late. Client 4.9.8 still waits for 30 s:
+- **Second fix:** [Stable addresses](../stable-addresses.md), with which client 5.5.1 was at most 2.5 s late. Client 4.9.8 still waits for 30 s, which [no node can change](../stable-addresses.md#client-498):
   `StableAddressTest#client4RepeatsItsPullsWhenTheProxyClosesItsConnection` is expected to fail.
 
 ## What remains without a proxy

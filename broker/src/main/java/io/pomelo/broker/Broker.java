@@ -19,8 +19,10 @@ import io.pomelo.broker.growth.SubscriptionMover;
 import io.pomelo.broker.history.HistoryClient;
 import io.pomelo.broker.history.HistoryService;
 import io.pomelo.broker.inspection.InspectionService;
+import io.pomelo.broker.inspection.KeyIndexService;
 import io.pomelo.broker.inspection.KeyUsageTracker;
 import io.pomelo.broker.inspection.LoadService;
+import io.pomelo.broker.inspection.TopicStatisticsService;
 import io.pomelo.broker.memory.MemoryBudgets;
 import io.pomelo.broker.migration.SealMigration;
 import io.pomelo.broker.move.ImportThrottle;
@@ -78,7 +80,10 @@ import java.util.stream.Stream;
 
 /** One replica's broker: it assembles the components and passes the replica's events to them. */
 public final class Broker implements StateMachine, RequestHandler {
-  /** The copy of history yields while apply or delivery is further behind. */
+  /**
+   * The copy of history and the backfill of the key index yield while apply or delivery is further
+   * behind.
+   */
   private static final long MAX_HISTORY_COPY_DELAY_MS = 100;
 
   private final ReplicatedLog log;
@@ -103,6 +108,8 @@ public final class Broker implements StateMachine, RequestHandler {
   private final DiskUsage diskUsage;
   private final CompactionService compaction;
   private final HistoryService history;
+  private final LoadService load;
+  private final TopicStatisticsService topicStatistics;
   private final ArchiveService archive;
   private final List<BrokerComponent> components;
   private final List<RepairableStore> stores;
@@ -197,6 +204,9 @@ public final class Broker implements StateMachine, RequestHandler {
             archive::isInUse,
             () ->
                 Math.min(timers.getLowestPendingPosition(), transactions.getLowestHeldPosition()));
+    load = new LoadService(context, queues, diskUsage, historyMeter);
+    topicStatistics =
+        new TopicStatisticsService(context, queues, consumers.getState(), history.getReader());
     migration =
         new SealMigration(
             context,
@@ -208,11 +218,20 @@ public final class Broker implements StateMachine, RequestHandler {
             new ImportThrottle(diskUsage, backlog));
     AttemptHistory attempts =
         new AttemptHistory(context, checkpoint, queues, transactions, ownerSearches);
+    KeyUsageTracker keyUsage = new KeyUsageTracker(context, checkpoint, queues);
+    KeyIndexService keyIndex =
+        new KeyIndexService(
+            context,
+            queues,
+            keyUsage,
+            () -> backlog.computeGroupDelayMs() > MAX_HISTORY_COPY_DELAY_MS);
+    diskUsage.getMeter().setKeyIndexSize(keyIndex::getDiskBytes);
     SequencedMap<String, MoveParticipant> participants = new LinkedHashMap<>();
     participants.put("transactions", transactions.getMoves());
     participants.put("subscriptions", subscriptionMover);
     participants.put("ancestries", new AncestryMover(queues));
     participants.put("attempts", attempts.getMoves());
+    participants.put("key-usage", keyUsage);
     moves =
         new MoveService(
             context,
@@ -226,7 +245,6 @@ public final class Broker implements StateMachine, RequestHandler {
             diskUsage,
             backlog);
     BacklogQuotas quotas = new BacklogQuotas(context, checkpoint);
-    KeyUsageTracker keyUsage = new KeyUsageTracker(context, checkpoint, queues);
     stores =
         List.of(
             queues.getIndexStore().getRepairableStore(),
@@ -262,7 +280,8 @@ public final class Broker implements StateMachine, RequestHandler {
                 backlog,
                 keyUsage),
             keyUsage,
-            new LoadService(context, queues, diskUsage, historyMeter),
+            keyIndex,
+            load,
             consumers,
             new InspectionService(context, queues, timers, transactions, consumers, ownership),
             subscriptionMover,
@@ -330,6 +349,14 @@ public final class Broker implements StateMachine, RequestHandler {
   public void collectMetrics(List<MetricSample> samples) {
     diskUsage.collectMetrics(samples);
     components.forEach(component -> component.collectMetrics(samples));
+  }
+
+  public LoadService getLoad() {
+    return load;
+  }
+
+  public TopicStatisticsService getTopicStatistics() {
+    return topicStatistics;
   }
 
   public MemoryAccounting getMemory() {

@@ -1,5 +1,6 @@
 package io.pomelo.client;
 
+import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.SettingTable;
 import java.util.Map;
 

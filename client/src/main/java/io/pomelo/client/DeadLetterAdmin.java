@@ -20,8 +20,9 @@ public interface DeadLetterAdmin {
   enum Resolution {
     /**
      * The message is delivered again to this group only, as its original or as a copy in its key's
-     * queue. If the original has expired or the group's filter may skip it, consumers of release
-     * 0.3 must be running.
+     * queue. A message with a key is refused if neither is possible: its original has expired or is
+     * filtered and the group has consumers of release 0.3, or its topic drops backlog and the group
+     * is stopped or paused.
      */
     REDELIVER,
     /**
@@ -35,7 +36,12 @@ public interface DeadLetterAdmin {
      * Like {@link #REPUBLISH}, but trusts the dead letter's content. On a secured cluster, the
      * consumer group must still subscribe to the topic that it names.
      */
-    REPUBLISH_UNVERIFIED
+    REPUBLISH_UNVERIFIED,
+    /**
+     * Like {@link #REDELIVER}, but uses the group's retry topic where that is refused. The message
+     * may then be handled at the same time as another of its key.
+     */
+    REDELIVER_UNORDERED
   }
 
   /**

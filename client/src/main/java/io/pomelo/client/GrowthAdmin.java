@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 public interface GrowthAdmin {
   /**
    * Splits queues of {@code topic} so that it has {@code queueCount}, which must not be lower than
-   * now.
+   * now. For a topic with Remoting consumers, it takes the cluster setting {@code split-delay}.
    */
   TopicMetadata raiseQueueCount(String topic, int queueCount);
 

@@ -12,6 +12,7 @@ import io.pomelo.controller.metadata.OperationUpdate;
 import io.pomelo.controller.metadata.RegionChange;
 import io.pomelo.controller.metadata.Relocation;
 import io.pomelo.controller.metadata.ShardStep;
+import io.pomelo.controller.metadata.SplitAnnouncements;
 import io.pomelo.controller.metadata.SubscriptionRequests;
 import io.pomelo.controller.operation.OperationDriver;
 import io.pomelo.controller.placement.GroupBudgets;
@@ -41,6 +42,7 @@ import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.MetadataChangeResponse;
 import io.pomelo.protocol.metadata.MoveDeadLettersRequest;
 import io.pomelo.protocol.metadata.OperationRequest;
+import io.pomelo.protocol.metadata.PauseSubscriptionsRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.RebalanceRequest;
 import io.pomelo.protocol.metadata.RemoveSpareRequest;
@@ -66,6 +68,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves metadata changes and watches, and drives the moves of shards. A command is a {@link
@@ -73,6 +77,7 @@ import org.jspecify.annotations.Nullable;
  * body is the request.
  */
 public final class Controller implements StateMachine, RequestHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
   private static final String CHECKPOINT_SECTION = "controller";
 
   /** The group id under which clients watch. */
@@ -244,6 +249,7 @@ public final class Controller implements StateMachine, RequestHandler {
 
   @Override
   public boolean apply(int commandType, ByteBuf body, long position, long timestampMs) {
+    Topology previousTopology = getMetadata().getTopology();
     switch (commandType) {
       case CatalogStep.COMMAND_TYPE -> applyStep(CatalogStep.decode(body));
       case ShardStep.COMMAND_TYPE -> applyShardStep(ShardStep.decode(body));
@@ -251,6 +257,7 @@ public final class Controller implements StateMachine, RequestHandler {
           catalog.adoptMetadata(ClusterMetadata.decode(body));
       case OperationUpdate.COMMAND_TYPE ->
           catalog.applyOperationUpdate(OperationUpdate.decode(body));
+      case SplitAnnouncements.COMMAND_TYPE -> applyAnnouncements(SplitAnnouncements.decode(body));
       case RegionChange.COMMAND_TYPE -> catalog.applyRegionChange(RegionChange.decode(body));
       case Relocation.COMMAND_TYPE -> catalog.applyRelocation(Relocation.decode(body));
       case SubscriptionRequests.COMMAND_TYPE ->
@@ -262,6 +269,9 @@ public final class Controller implements StateMachine, RequestHandler {
       default ->
           applyChange(
               decodeChange(FrameType.fromCode(commandType), body), proposer.takeRequest(position));
+    }
+    if (log.getFormatVersion() >= FormatVersion.V4) {
+      catalog.getRegistry().recordDepartures(previousTopology, getMetadata().getTopology());
     }
     watches.requestScan();
     return true;
@@ -365,6 +375,10 @@ public final class Controller implements StateMachine, RequestHandler {
     if (change instanceof ChangeSettingsRequest) {
       checkFormatSupport("a cluster setting");
     }
+    if (change instanceof PauseSubscriptionsRequest) {
+      checkFormatSupport("a pause");
+      checkGroupsUpgraded("a pause");
+    }
     if (change instanceof AddSpareRequest || change instanceof RemoveSpareRequest) {
       checkFormatSupport("a spare");
     }
@@ -422,6 +436,15 @@ public final class Controller implements StateMachine, RequestHandler {
     }
     if (driver != null) {
       driver.getReassignments().onStepApplied(step, refusal);
+    }
+  }
+
+  private void applyAnnouncements(SplitAnnouncements announcements) {
+    try {
+      catalog.applyAnnouncements(announcements);
+    } catch (PomeloException e) {
+      LOGGER.warn(
+          "Queues are split without an announcement to Remoting consumers: {}", e.getMessage());
     }
   }
 
@@ -509,6 +532,7 @@ public final class Controller implements StateMachine, RequestHandler {
       case ADD_SPARE -> AddSpareRequest.decode(body);
       case REMOVE_SPARE -> RemoveSpareRequest.decode(body);
       case CHANGE_SETTINGS -> ChangeSettingsRequest.decode(body);
+      case PAUSE_SUBSCRIPTIONS -> PauseSubscriptionsRequest.decode(body);
       case ADD_GROUP -> AddGroupRequest.decode(body);
       case ABANDON_GROUPS -> AbandonGroupsRequest.decode(body);
       case REBALANCE -> RebalanceRequest.decode(body);

@@ -31,6 +31,7 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.move.MoveReport;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -117,7 +118,7 @@ class ReassignmentTest {
     assertThat(listWaitCauses()).contains(GrowthWait.Cause.LIMIT_EXCEEDED);
 
     fixture.reservationHandler =
-        callback -> callback.onResponse(Unpooled.buffer().writeByte(2).writeZero(2));
+        callback -> callback.onResponse(Unpooled.buffer().writeByte(2).writeZero(3));
     fixture.runUntil(() -> !fixture.getMetadata().getShards().moves().isEmpty());
     fixture.runRound();
     assertThat(listWaitCauses()).doesNotContain(GrowthWait.Cause.LIMIT_EXCEEDED);
@@ -329,6 +330,57 @@ class ReassignmentTest {
     assertThat(getTopic("orders").listQueues())
         .extracting(QueueMetadata::index)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void queueThatOnePlanCutsIntoEqualThirdsStaysColocatedInEveryVersion() {
+    fixture.createTopic("orders", 2);
+    fixture.createTopic("single", 1);
+    fixture.addGroup(1);
+    fixture.addGroup(2);
+    fixture.rebalanceGroups();
+
+    fixture.runUntil(
+        () -> {
+          assertColocated();
+          return fixture.describeGrowth().movingGroupIds().isEmpty();
+        });
+
+    assertThat(getTopic("single").listGroupIds()).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void largeShardMovesInUnitsThatSplitOnlyTheQueuesOfUnusualTopics() {
+    fixture = ControllerFixture.createWithShards(2);
+    IntStream.range(0, 100).forEach(number -> fixture.createTopic("topic-" + number, 200));
+    fixture.createTopic("narrow", 2);
+    Map<Long, Integer> queueCountsByMoveId = new HashMap<>();
+
+    fixture.setGroupStatus(1, GroupStatus.DRAINING);
+    fixture.runUntil(
+        () -> {
+          assertColocated();
+          for (ShardMove move : fixture.getMetadata().getShards().moves()) {
+            queueCountsByMoveId.put(
+                move.moveId(),
+                move.mappings().stream().mapToInt(part -> part.sourceRange().queueCount()).sum());
+          }
+          return getTopic("narrow").listRanges(1).isEmpty();
+        });
+
+    assertThat(queueCountsByMoveId.values()).hasSize(5).containsOnly(2001);
+    assertThat(getTopic("topic-0").getQueueCount()).isEqualTo(200);
+    assertThat(getTopic("narrow").getQueueCount()).isEqualTo(6);
+  }
+
+  @Test
+  void shardOfManyNarrowTopicsMovesWhole() {
+    fixture = ControllerFixture.createWithShards(2);
+    IntStream.range(0, 1100).forEach(number -> fixture.createTopic("topic-" + number, 8));
+
+    fixture.setGroupStatus(1, GroupStatus.DRAINING);
+
+    assertThat(planRebalance().moves()).hasSize(1);
   }
 
   @Test

@@ -7,12 +7,15 @@ import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass.Predicates;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaFieldAccess;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.server.admin.GroupAdoption;
+import io.pomelo.server.admin.RollingRestart;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.security.SecureRandom;
@@ -36,6 +39,12 @@ class ArchitectureTest {
           .importPackages("io.pomelo");
   private static final String[] DETERMINISTIC_PACKAGES =
       toPackages("storage raft broker controller server.metadata connector");
+  private static final DescribedPredicate<JavaMethodCall> SENDS_MESSAGE =
+      DescribedPredicate.describe(
+          "the target sends a message",
+          call ->
+              call.getTargetOwner().isAssignableTo(Producer.class)
+                  && call.getName().startsWith("send"));
 
   @ParameterizedTest
   @CsvSource({
@@ -136,9 +145,9 @@ class ArchitectureTest {
   }
 
   /**
-   * An operation that changes several broker groups or nodes is a record in the controller. Only
-   * bootstrap, restore and promotion run without one, from {@code server.admin} and {@code
-   * server.backup}.
+   * An operation that changes several broker groups or nodes is a record in the controller.
+   * Bootstrap, restore and promotion run without one, from {@code server.admin} and {@code
+   * server.backup}. The next test names the other exceptions.
    */
   @Test
   void commandLineAndClientRunNoMultiStepClusterOperation() {
@@ -177,12 +186,31 @@ class ArchitectureTest {
         .that()
         .resideInAnyPackage(toPackages("cli.admin cli.inspect client.admin client.inspection"))
         .should()
-        .callMethodWhere(
-            DescribedPredicate.describe(
-                "the target sends a message",
-                call ->
-                    call.getTargetOwner().isAssignableTo(Producer.class)
-                        && call.getName().startsWith("send")))
+        .callMethodWhere(SENDS_MESSAGE)
+        .check(CLASSES);
+  }
+
+  /**
+   * An adoption completes a restore or a promotion, from a group that the controller cannot reach.
+   * A restart starts processes. journal/controller-operations.md has the reasons.
+   */
+  @Test
+  void onlyAdoptionSendsMessagesAndOnlyRestartStopsNodes() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages("cli.cluster server.admin server.backup server.restore"))
+        .and()
+        .doNotBelongToAnyOf(GroupAdoption.class)
+        .should()
+        .callMethodWhere(SENDS_MESSAGE)
+        .check(CLASSES);
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages("cli client server.admin server.backup server.restore"))
+        .and()
+        .doNotBelongToAnyOf(RollingRestart.class)
+        .should()
+        .accessFieldWhere(accessesFrameType(FrameType.STOP_NODE))
         .check(CLASSES);
   }
 

@@ -25,6 +25,7 @@ import io.pomelo.storage.object.ObjectStore;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -35,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -49,6 +51,12 @@ class ObjectStorageTest {
   private static final int DISK_MESSAGES = (int) (DISK_BUDGET_BYTES / BODY_BYTES);
   private static final int MAX_PENDING_SENDS = 64;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  // Patterns of requests. Only the last object of a segment has less than 2 MiB.
+  private static final String FIRST_PUT = "^PUT \\S+/group-0/\\S+\\.0 ";
+  private static final String LAST_PUT = "(?is)^PUT \\S+/group-0/.*content-length: (?!2097152)";
+  private static final String DELETION = "^POST \\S+delete";
+  private static final String LISTING = "^GET \\S+list-type";
 
   @TempDir Path directory;
   private S3Server server;
@@ -229,13 +237,39 @@ class ObjectStorageTest {
                 directory.resolve("other").toString()))
         .contains("pass --backup", "3 of 127.0.0.1", "2 of 127.0.0.1");
 
-    try (ObjectStore store =
-        NodeStore.openStore(
-            new StoreLocation.Bucket(S3Server.BUCKET, "shop/", URI.create(server.getEndpoint())))) {
+    try (ObjectStore store = openStore()) {
       List<String> keys = store.listKeys("group-", "");
       store.deleteObjects(keys);
       assertThat(runCommand(1, "cluster", "verify-backup", "--from", url, endpoint))
           .containsPattern("s3://pomelo/shop/group-\\S+ is missing");
+    }
+  }
+
+  /** Each intercepted request takes effect only after another node has become the leader. */
+  @Test
+  void leaderThatFailsAtEachStepOfAnUploadOrDeletionLosesNothingAndLeavesNoOrphan()
+      throws Exception {
+    try (StoreProxy proxy = new StoreProxy(server);
+        LocalCluster cluster =
+            createBuilder("cluster", S3Server.createProperties(), proxy.getEndpoint()).start();
+        PomeloClient client = PomeloClient.builder().servers(cluster.getServers()).build();
+        ObjectStore store = openStore()) {
+      client.newAdminClient().createTopic("orders", 4);
+      Runnable send = () -> sendMessages(client, MAX_PENDING_SENDS);
+      failLeaderAt(FIRST_PUT, "KILL", send, proxy, cluster);
+      failLeaderAt(LAST_PUT, "KILL", send, proxy, cluster);
+      failLeaderAt(LAST_PUT, "STOP", send, proxy, cluster);
+      // The next leader deletes the objects of those uploads.
+      failLeaderAt(DELETION, "STOP", () -> {}, proxy, cluster);
+      failLeaderAt(LISTING, "STOP", send, proxy, cluster);
+      assertThat(store.listKeys("group-", "")).isNotEmpty();
+      assertReadable(client.newReader(), 0);
+
+      client.newAdminClient().deleteTopic("orders");
+      failLeaderAt(DELETION, "KILL", () -> {}, proxy, cluster);
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() -> assertThat(store.listKeys("group-", "")).isEmpty());
     }
   }
 
@@ -289,6 +323,58 @@ class ObjectStorageTest {
         .hasMessageContaining("belongs to another cluster");
   }
 
+  /** Repeats {@code step} until the leader sends such a request, and then sends it the signal. */
+  private static void failLeaderAt(
+      String request, String signal, Runnable step, StoreProxy proxy, LocalCluster cluster)
+      throws Exception {
+    AtomicInteger leaderId = new AtomicInteger(cluster.awaitLeader(0));
+    StoreProxy.Interception interception =
+        proxy.interceptRequest(
+            request,
+            () -> {
+              leaderId.set(findLeader(cluster, leaderId.get()));
+              sendSignal(signal, cluster, leaderId.get());
+            });
+    await()
+        .atMost(TIMEOUT)
+        .pollInSameThread()
+        .until(
+            () -> {
+              step.run();
+              return interception.arrival().isDone();
+            });
+    await().atMost(TIMEOUT).until(() -> findLeader(cluster, leaderId.get()) != leaderId.get());
+    interception.release().complete(null);
+    if (signal.equals("STOP")) {
+      sendSignal("CONT", cluster, leaderId.get());
+    }
+    cluster.startNodes();
+  }
+
+  private static int findLeader(LocalCluster cluster, int defaultId) {
+    try {
+      return cluster.awaitLeader(0);
+    } catch (IOException | InterruptedException _) {
+      return defaultId;
+    }
+  }
+
+  private static void sendSignal(String signal, LocalCluster cluster, int nodeId) {
+    String pid = cluster.findPid(nodeId).orElseThrow().toString();
+    try {
+      assertThat(new ProcessBuilder("kill", "-" + signal, pid).start().onExit().join().exitValue())
+          .isZero();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private ObjectStore openStore() {
+    S3Server.createProperties().forEach(System::setProperty);
+    return NodeStore.openStore(
+        new StoreLocation.Bucket(S3Server.BUCKET, "shop/", URI.create(server.getEndpoint())));
+  }
+
   private static void startAndStop(LocalClusterBuilder builder) throws Exception {
     try (LocalCluster cluster = builder.build()) {
       cluster.startNodes();
@@ -296,13 +382,18 @@ class ObjectStorageTest {
   }
 
   private LocalClusterBuilder createBuilder(String name, Map<String, String> properties) {
+    return createBuilder(name, properties, server.getEndpoint());
+  }
+
+  private LocalClusterBuilder createBuilder(
+      String name, Map<String, String> properties, String endpoint) {
     return LocalCluster.builder(directory.resolve(name))
         .memoryBudget(512L << 20)
         .diskBudget(DISK_BUDGET_BYTES)
         .budgets(
             new Settings()
                 .set(Setting.OBJECT_STORE, "s3://" + S3Server.BUCKET + "/shop")
-                .set(Setting.OBJECT_STORE_ENDPOINT, server.getEndpoint()))
+                .set(Setting.OBJECT_STORE_ENDPOINT, endpoint))
         .jvmOptions(properties.entrySet().stream().map(entry -> "-D" + entry).toList());
   }
 

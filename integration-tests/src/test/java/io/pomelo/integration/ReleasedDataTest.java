@@ -10,6 +10,7 @@ import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens the data that {@code src/test/create-release-fixture} has stored with each release. */
 @ExtendWith(ReleasePorts.class)
@@ -34,15 +35,21 @@ class ReleasedDataTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
-  void dataOfAReleaseOpensWhole(String release) throws Exception {
-    try (LocalCluster cluster = ReleaseArchive.extractCluster(release, 1, directory)) {
-      ReleaseArchive.upgradeCluster(cluster);
+  @CsvSource({"0.1.0, 1, 1", "0.2.0, 2, 1", "0.3.0, 3, 1", "0.4.0, 4, 2"})
+  void dataOfAReleaseOpensWhole(String release, int formatVersion, int groupCount)
+      throws Exception {
+    try (LocalCluster cluster = ReleaseArchive.extractCluster(release, groupCount, directory)) {
+      if (formatVersion < FormatVersion.CURRENT) {
+        ReleaseArchive.upgradeCluster(cluster);
+      } else {
+        ReleaseArchive.verifyDirectories(cluster);
+        cluster.startNodes();
+      }
       awaitImportedSubscriptions(cluster);
       try (PomeloClient client = PomeloClient.builder().servers(cluster.getServers()).build()) {
         assertContents(client);
       }
-      cluster.killNodes(List.of(0, 1, 2));
+      cluster.killNodes(cluster.listNodeIds());
       ReleaseArchive.verifyDirectories(cluster);
     }
   }

@@ -8,6 +8,9 @@ import io.pomelo.bench.driver.PomeloDriver;
 import io.pomelo.bench.generator.BenchRun;
 import io.pomelo.bench.report.BenchReport;
 import io.pomelo.cli.PomeloCommand;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.server.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -15,6 +18,7 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RollingRestartTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final ClusterSetting PAUSE = ClusterSetting.REPLACEMENT_PAUSED_UNTIL;
 
   private final StringWriter errors = new StringWriter();
   @TempDir Path directory;
@@ -63,6 +68,7 @@ class RollingRestartTest {
 
   @Test
   void supervisedNodesExitAndAreAwaited() {
+    changeSettings(Map.of(PAUSE.getKey(), "2020-01-01T00:00:00Z"));
     CompletableFuture<Integer> exitCode =
         CompletableFuture.supplyAsync(
             () -> runCommand("restart", "--server", cluster.getServers(), "--force"));
@@ -79,21 +85,40 @@ class RollingRestartTest {
             });
 
     assertThat(exitCode.join()).as("%s", errors).isZero();
+    assertThat(fetchMetadata().getSettings().getValue(PAUSE)).isEqualTo("2020-01-01T00:00:00Z");
     assertThat(listPids()).hasSize(6).doesNotContainAnyElementsOf(firstPids);
   }
 
   @Test
   void missingSupervisorStopsOneNodeAndNoMore() {
+    changeSettings(Map.of(ClusterSetting.REPLACEMENT_DELAY.getKey(), "3s"));
+    List<Integer> controllerIds = fetchMetadata().getTopology().controllerNodeIds();
     String[] arguments = {
       "restart", "--server", cluster.getServers(), "--force", "--wait-timeout", "15s"
     };
 
     assertThat(runCommand(arguments)).isOne();
     assertThat(errors.toString()).contains("only nodes [0] were stopped");
+    // Without the pause, another node would have taken over the controller's replica.
+    assertThat(fetchMetadata().getTopology().controllerNodeIds())
+        .contains(0)
+        .isEqualTo(controllerIds);
     assertThat(runCommand(arguments)).isOne();
     assertThat(errors.toString()).contains("does not answer; no node was restarted");
 
     assertThat(listPids()).isEqualTo(firstPids.subList(1, 6));
+  }
+
+  private void changeSettings(Map<String, String> valuesByKey) {
+    try (PomeloClient client = PomeloClient.builder().servers(cluster.getServers()).build()) {
+      client.newAdminClient().getCluster().changeSettings(valuesByKey);
+    }
+  }
+
+  private ClusterMetadata fetchMetadata() {
+    try (PomeloClient client = PomeloClient.builder().servers(cluster.getServers()).build()) {
+      return client.newAdminClient().describeCluster();
+    }
   }
 
   private List<Long> listPids() {

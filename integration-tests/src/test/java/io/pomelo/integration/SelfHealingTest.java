@@ -55,7 +55,7 @@ class SelfHealingTest {
   @Tag("idle-machine")
   void lostNodesAreReplacedUnderLoadAndReturnAsSpares() throws Exception {
     cluster = createBuilder().groupCount(2).spareCount(1).start();
-    runCommand("config set replacement-delay=4s");
+    runCommand("config set replacement-delay=4s spare-reuse=any-group");
     assertThat(getState(6).role()).isEqualTo(NodeRole.SPARE);
     try (BrokerDriver driver = new PomeloDriver(cluster.getServers());
         BenchRun run = TestClusters.startMixedLoad(driver, directory)) {
@@ -161,6 +161,8 @@ class SelfHealingTest {
     cluster = createBuilder().spareCount(1).start();
     assertThat(tryCommand("config set log-level=debug max-connections=1"))
         .contains("max-connections: '1' must be an integer from 4");
+    assertThat(tryCommand("config set log-level=debug leader-zone=zone-x"))
+        .contains("leader-zone: no node has zone 'zone-x'");
     assertThat(runCommand("config get log-level")).contains("\"default\"");
 
     runCommand("config set log-level=info,server.transport=debug connection-idle-timeout=1s");

@@ -5,17 +5,13 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.RecoveryEvent;
-import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.protocol.node.HealthIssue;
-import io.pomelo.raft.apply.Applier;
 import io.pomelo.raft.apply.CatchUpThrottle;
-import io.pomelo.raft.apply.Checkpointer;
 import io.pomelo.raft.apply.StateLoader;
 import io.pomelo.raft.apply.StoredState;
 import io.pomelo.raft.config.Membership;
-import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.config.RemoteNodeIds;
 import io.pomelo.raft.config.ReplicaEnvironment;
 import io.pomelo.raft.config.ReplicaIdentity;
@@ -25,7 +21,6 @@ import io.pomelo.raft.election.LeadershipTransfer;
 import io.pomelo.raft.export.ApplyPause;
 import io.pomelo.raft.export.LogDescription;
 import io.pomelo.raft.export.ReplicaExport;
-import io.pomelo.raft.machine.ClockReadings;
 import io.pomelo.raft.machine.DiskStatus;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
@@ -38,10 +33,8 @@ import io.pomelo.raft.message.SnapshotMessage;
 import io.pomelo.raft.message.StreamMessage;
 import io.pomelo.raft.repair.Repairer;
 import io.pomelo.raft.repair.Scrubber;
-import io.pomelo.raft.replication.FollowerProgress;
 import io.pomelo.raft.replication.Leader;
 import io.pomelo.raft.snapshot.SnapshotReceiver;
-import io.pomelo.raft.snapshot.SnapshotSender;
 import io.pomelo.raft.standby.EpochStore;
 import io.pomelo.raft.standby.RegionRole;
 import io.pomelo.raft.state.ActiveClock;
@@ -59,15 +52,11 @@ import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.log.CommitLog;
 import io.pomelo.storage.log.DiskReserve;
 import io.pomelo.storage.log.LogPoint;
-import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,26 +65,11 @@ import org.slf4j.LoggerFactory;
  * called on the replica thread. The owner calls {@link #poll} after each batch of events, executor
  * completions included, and after {@link #getMaxPollDelayMs} at the latest.
  */
-public final class Replica<M extends StateMachine> implements ReplicatedLog, AutoCloseable {
+public final class Replica<M extends StateMachine> implements AutoCloseable {
   /** The longest time between two polls of a replica that is not idle. */
   public static final long POLL_INTERVAL_MS = 10;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
-
-  /** The objects that belong to one state directory; a snapshot replaces them together. */
-  private record Generation<M extends StateMachine>(
-      Path directory,
-      M machine,
-      Applier applier,
-      Checkpointer checkpointer,
-      SnapshotSender snapshotSender,
-      ReplicaExport export) {
-    void close() {
-      applier.close();
-      checkpointer.close();
-      machine.close();
-    }
-  }
 
   private final class CurrentAppliedLog implements RegionRole.AppliedLog {
     @Override
@@ -117,7 +91,10 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   private final LocalHealth health;
   private final PeerMessenger messenger;
   private final RaftNode node;
-  private final StateLoader<M> stateLoader;
+  private final Leadership leadership;
+  private final RecoveryProgress recovery;
+  private final ReplicaLog replicatedLog;
+  private final GenerationLoader<M> generationLoader;
   private final SnapshotReceiver snapshotReceiver;
   private final LeadershipTransfer leadershipTransfer;
   private final CatchUpThrottle catchUpThrottle;
@@ -128,21 +105,6 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   private final RegionRole region;
   private final MembershipReconciler membershipReconciler;
   private Generation<M> generation;
-
-  /** The leadership that the state machine was told about. */
-  private @Nullable Leader announcedLeader;
-
-  /** The leadership that has proposed a handover, and serves nothing since. */
-  private @Nullable Leader retiredLeader;
-
-  /**
-   * The position that apply must reach, after a start or a rebuild, before the replica answers
-   * requests.
-   */
-  private long recoveryEndPosition = Long.MAX_VALUE;
-
-  /** Whether this process has run on an empty, restored or damaged state. */
-  private boolean hasLostState;
 
   private boolean isClosed;
 
@@ -178,7 +140,6 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
             node,
             epochStore,
             new CurrentAppliedLog());
-    this.stateLoader = stateLoader;
     snapshotReceiver =
         new SnapshotReceiver(
             context,
@@ -194,10 +155,38 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     repairer = new Repairer(context, log, persistentState, group, positions, health, messenger);
     membershipReconciler = new MembershipReconciler(this, context.identity().nodeId());
     pollSchedule = new PollSchedule(context, log, node);
-    applyPause = new ApplyPause(this, persistentState, context.environment().clock());
+    leadership = new Leadership(node, group, health, this::getGeneration);
+    recovery =
+        new RecoveryProgress(context, log, group, positions, node, region, repairer, leadership);
+    replicatedLog =
+        new ReplicaLog(
+            context,
+            persistentState,
+            group,
+            positions,
+            health,
+            node,
+            region,
+            leadership,
+            recovery,
+            this::getGeneration);
+    applyPause = new ApplyPause(replicatedLog, persistentState, context.environment().clock());
     scrubber = new Scrubber(context, log, persistentState, directory);
     scrubber.addMetadataTask(stateLoader.getDirectories()::repairPointer);
-    generation = startGeneration(state);
+    generationLoader =
+        new GenerationLoader<>(
+            context,
+            log,
+            persistentState,
+            group,
+            positions,
+            messenger,
+            region,
+            stateLoader,
+            repairer,
+            scrubber,
+            replicatedLog);
+    generation = generationLoader.loadGeneration(state);
     scrubber.resumeVerification(generation.directory(), generation.machine().listStores());
     if (log.getEndPosition() > 0) {
       LOGGER.info(
@@ -206,7 +195,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
           getAppliedPosition(),
           log.getEndPosition());
     }
-    updateRecoveryEnd();
+    recovery.updateRecoveryEnd();
   }
 
   /**
@@ -271,52 +260,17 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     }
   }
 
-  private Generation<M> startGeneration(StoredState storedState) throws IOException {
-    StateLoader.LoadedMachine<M> loaded = stateLoader.createMachine(storedState, this, log, group);
-    Path directory = loaded.state().directory();
-    Checkpointer checkpointer =
-        new Checkpointer(context, log, group, positions, loaded.machine(), loaded.state());
-    Applier applier =
-        new Applier(
-            context, log, group, positions, loaded.machine(), checkpointer, region::applyHandover);
-    // Replicas compact independently, so the log of one may lack what the checkpoint of another
-    // needs.
-    if (checkpointer.getNewestPositions().retainedPosition() < log.getStartPosition()) {
-      persistentState.beginRebuild(log);
-    } else {
-      persistentState.endRebuild();
-    }
-    positions.raiseCommitPosition(Math.min(applier.getAppliedPosition(), log.getEndPosition()));
-    watchStores(loaded, checkpointer);
-    return new Generation<>(
-        directory,
-        loaded.machine(),
-        applier,
-        checkpointer,
-        new SnapshotSender(
-            context, messenger, checkpointer, directory, loaded.machine().listStores()),
-        new ReplicaExport(context, log, checkpointer, directory));
-  }
-
-  private void watchStores(StateLoader.LoadedMachine<M> loaded, Checkpointer checkpointer) {
-    List<RepairableStore> stores = new ArrayList<>(loaded.machine().listStores());
-    stores.add(log.getRepairableStore());
-    repairer.setStores(
-        stores,
-        position -> {
-          if (position > checkpointer.getNewestPositions().previousRetainedPosition()) {
-            checkpointer.requestCheckpoint(position);
-          }
-        });
-    scrubber.setTargets(stores, loaded.state().store());
+  private Generation<M> getGeneration() {
+    return generation;
   }
 
   private void replaceGeneration(Path directory) {
     generation.close();
     // The checkpoint may cover commands that renewed leases.
-    recordAppliedRenewal(LeaseAge.ANY_LEASE);
+    replicatedLog.recordAppliedRenewal(LeaseAge.ANY_LEASE);
     try {
-      generation = startGeneration(StoredState.open(directory, context.environment()));
+      generation =
+          generationLoader.loadGeneration(StoredState.open(directory, context.environment()));
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
@@ -343,6 +297,29 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   /** Returns the current state machine. Installing a snapshot replaces it, so do not keep it. */
   public M getStateMachine() {
     return generation.machine();
+  }
+
+  public ReplicatedLog getLog() {
+    return replicatedLog;
+  }
+
+  public Leadership getLeadership() {
+    return leadership;
+  }
+
+  /** See {@link ReplicatedLog#isLeader}. */
+  public boolean isLeader() {
+    return leadership.isLeader();
+  }
+
+  /** See {@link ReplicatedLog#getFormatVersion}. */
+  public int getFormatVersion() {
+    return group.getFormatVersion();
+  }
+
+  /** See {@link ReplicatedLog#getAppliedPosition}. */
+  public long getAppliedPosition() {
+    return generation.applier().getAppliedPosition();
   }
 
   /** Handles a message, which is borrowed. One that is malformed or misdirected is dropped. */
@@ -390,7 +367,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
         }
       }
     }
-    announceLeadership();
+    leadership.announceLeadership();
   }
 
   /**
@@ -409,13 +386,13 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   /** Reports a result of {@link #getStoredCommit} on any replica of the group. */
   public void recordWitnessedCommit(CommitPoint point, String witnessName) {
     node.getWitnessedCommits().recordCommit(point, witnessName);
-    announceLeadership();
+    leadership.announceLeadership();
   }
 
   /** Reports a witnessed commit whose entries differ from those at the same positions here. */
   public void recordLostCommit(CommitPoint point, String witnessName) {
     node.getWitnessedCommits().recordLoss(point, witnessName);
-    announceLeadership();
+    leadership.announceLeadership();
   }
 
   /** Reports a result of {@link #getStoredCommit} in this data directory, before the first poll. */
@@ -464,15 +441,14 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
    * false unless this replica leads. The next leader serves again if the proposal is lost.
    */
   public boolean handOver(long epochNumber, long failoverTerm, List<Voter> voters) {
-    Leader leader = findLeader();
+    Leader leader = leadership.findLeader();
     if (leader == null) {
       return false;
     }
     ByteBuf command = Unpooled.buffer();
     region.createHandover(epochNumber, failoverTerm, voters).encode(command);
     leader.proposeCommand(EntryPayload.HAND_OVER, command);
-    retiredLeader = leader;
-    announceLeadership();
+    leadership.retireLeader();
     return true;
   }
 
@@ -491,7 +467,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
    * and changes nothing, if the replica knows a leader or is not one of them.
    */
   public boolean forceMembership(Membership membership) {
-    if (isLeaderKnown()
+    if (recovery.isLeaderKnown()
         || group.isStandby()
         || !membership.voters().contains(context.identity().toVoter())
         || !describeLog().isIntact()) {
@@ -551,11 +527,11 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       replaceGeneration(generation.directory());
     }
     region.poll();
-    updateRecoveryEnd();
+    recovery.updateRecoveryEnd();
     if (node.getRoleState() instanceof Leader leader) {
       leader.recordAppliedPosition(getAppliedPosition());
     }
-    announceLeadership();
+    leadership.announceLeadership();
     repairer.poll(
         getAppliedPosition(),
         repairer.isRecovered() && generation.machine().isWaitingForCorruptRecord());
@@ -569,13 +545,13 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     health.setAtDiskBudget(
         !persistentState.isRebuilding() && catchUpThrottle.needsSendRefusal(disk));
     health.setDiskCapacityBytes(disk.capacityBytes());
-    Leader servingLeader = findLeader();
+    Leader servingLeader = leadership.findLeader();
     if (servingLeader != null) {
       membershipReconciler.poll(servingLeader, group.getMembership());
     }
     node.endPoll();
     leadershipTransfer.poll();
-    announceLeadership();
+    leadership.announceLeadership();
     pollSchedule.recordPoll(getAppliedPosition());
   }
 
@@ -592,23 +568,6 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     return log.isDiskFull() ? 0 : log.getWriteStallNanos();
   }
 
-  private void updateRecoveryEnd() {
-    if (node.isLearner() || !repairer.isRecovered()) {
-      hasLostState = true;
-      recoveryEndPosition = Long.MAX_VALUE;
-    } else if (isLeaderKnown()) {
-      // The minimum fixes the position at the first contact, and follows a truncation.
-      recoveryEndPosition =
-          Math.min(
-              recoveryEndPosition,
-              Math.max(positions.getGroupCommitPosition(), log.getEndPosition()));
-    }
-  }
-
-  private boolean isLeaderKnown() {
-    return group.getLeaderId() != GroupView.NO_NODE;
-  }
-
   private Role getRole() {
     if (isLeader()) {
       return Role.LEADER;
@@ -619,25 +578,11 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
         : Role.LEARNER;
   }
 
-  private void announceLeadership() {
-    if (announcedLeader != null && !isLeader()) {
-      announcedLeader = null;
-      generation.machine().onLeadershipLost();
-    }
-    if (announcedLeader == null
-        && node.getRoleState() instanceof Leader leader
-        && !leader.equals(retiredLeader)
-        && leader.isReady(getAppliedPosition())) {
-      announcedLeader = leader;
-      generation.machine().onLeadershipGained();
-    }
-  }
-
   public ReplicaStatus getStatus() {
     return new ReplicaStatus(
         getRole(),
         persistentState.getTerm(),
-        getLeaderId(),
+        replicatedLog.getLeaderId(),
         log.getStartPosition(),
         getAppliedPosition(),
         positions.getCommitPosition(),
@@ -648,7 +593,12 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
 
   public void collectMetrics(List<MetricSample> samples) {
     ReplicaMetrics.collectMetrics(
-        log, persistentState, group, findLeader(), getApplyLagBytes(), samples);
+        log,
+        persistentState,
+        group,
+        leadership.findLeader(),
+        replicatedLog.getApplyLagBytes(),
+        samples);
   }
 
   /** Adds the replica's current problems to {@code issues}. */
@@ -664,33 +614,15 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
             node.getDivergenceDetector(),
             issues)
         .collectIssues(
-            getStatus(), isRecovering(), scrubber.isVerifyingSnapshot(), repairer.hasDamage());
+            getStatus(),
+            replicatedLog.isRecovering(),
+            scrubber.isVerifyingSnapshot(),
+            repairer.hasDamage());
   }
 
   /** Returns whether the replica has heard neither a leader nor a majority without one of late. */
   public boolean isCutOff() {
     return node.isCutOff();
-  }
-
-  /** Returns whether this replica leads, and the follower {@code nodeId} could take over now. */
-  public boolean isFollowerReadyToLead(int nodeId) {
-    Leader leader = findLeader();
-    FollowerProgress progress = leader == null ? null : leader.getQuorum().findProgress(nodeId);
-    return progress != null && progress.isReadyToLead();
-  }
-
-  /** Returns whether this replica leads, and {@code nodeId} stores much slower than a majority. */
-  public boolean isFollowerSlow(int nodeId) {
-    Leader leader = findLeader();
-    FollowerProgress progress = leader == null ? null : leader.getQuorum().findProgress(nodeId);
-    return progress != null && progress.isSlow();
-  }
-
-  /** Returns what a follower of this leader has reported, and otherwise this node's own value. */
-  public int getStolenPercent(int nodeId) {
-    Leader leader = findLeader();
-    FollowerProgress progress = leader == null ? null : leader.getQuorum().findProgress(nodeId);
-    return progress == null ? health.getStolenPercent() : progress.getStolenPercent();
   }
 
   /** See {@link LocalHealth#getStolenPercent}. */
@@ -703,7 +635,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
    * later poll, within about a second, and reports whether that node leads. A leader whose target
    * is not caught up keeps leading throughout.
    */
-  public void transferLeadership(int targetNodeId, ConfirmationCallback callback) {
+  public void transferLeadership(int targetNodeId, ReplicatedLog.ConfirmationCallback callback) {
     leadershipTransfer.start(targetNodeId, callback);
   }
 
@@ -717,7 +649,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     if (membership.getNodeIds().contains(nodeId)) {
       throw new IllegalArgumentException("node " + nodeId + " is already in the group");
     }
-    Leader leader = findLeader();
+    Leader leader = leadership.findLeader();
     return leader != null && leader.changeMembership(membership.putLearner(nodeId));
   }
 
@@ -727,19 +659,6 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
    */
   public void setTargetNodeIds(List<Integer> nodeIds) {
     membershipReconciler.setTargetIds(nodeIds);
-  }
-
-  /** Returns the membership if this replica leads, and no change of it is uncommitted. */
-  public Optional<Membership> findCommittedMembership() {
-    return Optional.ofNullable(findLeader())
-        .filter(Leader::isMembershipCommitted)
-        .map(_ -> group.getMembership());
-  }
-
-  /** Returns how long follower {@code nodeId} has not responded, or 0 unless this replica leads. */
-  public long getFollowerSilenceMs(int nodeId) {
-    Leader leader = findLeader();
-    return leader == null ? 0 : leader.getQuorum().getSilenceMs(nodeId);
   }
 
   /** Keeps this replica from raising the group above {@code version}, or the lowest that serves. */
@@ -756,193 +675,16 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
 
   /** Removes {@code nodeId}, which may be the leader. The result is as for {@link #addNode}. */
   boolean removeNode(int nodeId) {
-    Leader leader = findLeader();
+    Leader leader = leadership.findLeader();
     return leader != null && leader.changeMembership(group.getMembership().removeNode(nodeId));
   }
 
-  @Override
-  public boolean isLeader() {
-    return announcedLeader != null
-        && node.getRoleState().equals(announcedLeader)
-        && !announcedLeader.equals(retiredLeader);
-  }
-
-  @Override
-  public int getLeaderId() {
-    int leaderId = group.getLeaderId();
-    return group.isStandby() || (leaderId == context.identity().nodeId() && !isLeader())
-        ? GroupView.NO_NODE
-        : leaderId;
-  }
-
-  @Override
-  public long propose(int commandType, ByteBuf body) {
-    Leader leader = findLeader();
-    if (leader == null) {
-      throw new IllegalStateException(
-          "node "
-              + context.identity().nodeId()
-              + " proposed command type "
-              + commandType
-              + ", but does not lead");
-    }
-    return leader.proposeCommand(commandType, body);
-  }
-
-  @Override
-  public int getFormatVersion() {
-    return group.getFormatVersion();
-  }
-
-  @Override
-  public void recordProposedMessages(int messageCount) {
-    Leader leader = findLeader();
-    if (leader != null) {
-      leader.recordMessages(messageCount);
-    }
-  }
-
-  @Override
-  public long getCommitIntervalNanos() {
-    Leader leader = findLeader();
-    return leader == null ? 0 : leader.getPacer().getIntervalNanos();
-  }
-
-  @Override
-  public double getPacingShare() {
-    return Math.max(health.getCpuPacingShare(), health.getReplicationWait().computePacingShare());
-  }
-
   /**
-   * Sets the least {@link #getPacingShare}, which the node derives from the load of its threads.
+   * Sets the least {@link ReplicatedLog#getPacingShare}, which the node derives from the load of
+   * its threads.
    */
   public void setCpuPacingShare(double share) {
     health.setCpuPacingShare(share);
-  }
-
-  @Override
-  public long getUnappliedBytes() {
-    Leader leader = findLeader();
-    return leader == null ? 0 : leader.getProposedPosition() - getAppliedPosition();
-  }
-
-  @Override
-  public long getMajorityWallTimeMs() {
-    Leader leader = findLeader();
-    return leader == null ? Long.MIN_VALUE : leader.getQuorum().computeWallTimeMs();
-  }
-
-  @Override
-  public ClockReadings getClockReadings() {
-    Leader leader = findLeader();
-    return leader == null ? ClockReadings.UNKNOWN : leader.getQuorum().computeClockReadings();
-  }
-
-  @Override
-  public boolean isLogClockConfirmed() {
-    return group.getLogClock().isConfirmed();
-  }
-
-  /** Also returns false while the replica is a learner or is repairing its log. */
-  @Override
-  public boolean hasRecentLeaderContact() {
-    return node.canServeReads() && !isRecovering();
-  }
-
-  @Override
-  public boolean isRecovering() {
-    if (group.isStandby()) {
-      return !region.hasCompleteState();
-    }
-    // Without a leader nothing can be replayed, and the checkpoint is the best state there is.
-    boolean mustCatchUp =
-        hasLostState || isLeaderKnown() || context.getTimeMs() < RaftTimeouts.FIRST_LEADER_MS;
-    return !isLeader()
-        && (node.isLearner() || (getAppliedPosition() < recoveryEndPosition && mustCatchUp));
-  }
-
-  @Override
-  public long getApplyLagBytes() {
-    return Math.max(0, positions.getGroupCommitPosition() - getAppliedPosition());
-  }
-
-  @Override
-  public long getStandbyPosition() {
-    return region.getStandbyPosition();
-  }
-
-  @Override
-  public long getStandbyLagMs() {
-    return region.getStandbyLagMs();
-  }
-
-  @Override
-  public long getCheckpointBytes() {
-    return generation.checkpointer().getCheckpointBytes();
-  }
-
-  @Override
-  public long getRestoreGeneration() {
-    return RestoreGeneration.getGeneration(persistentState.getTerm());
-  }
-
-  @Override
-  public boolean isMajorityDiskFull() {
-    Leader leader = findLeader();
-    return leader != null && leader.getQuorum().isMajorityDiskFull();
-  }
-
-  @Override
-  public long getMajorityCapacityBytes() {
-    Leader leader = findLeader();
-    return leader == null
-        ? Long.MAX_VALUE
-        : leader.getQuorum().computeCapacityBytes(health.getDiskCapacityBytes());
-  }
-
-  @Override
-  public void confirmLeadership(ConfirmationCallback callback) {
-    Leader leader = findLeader();
-    if (leader == null) {
-      callback.onCompleted(false);
-    } else {
-      leader.getQuorum().confirmLeadership(callback);
-    }
-  }
-
-  @Override
-  public void confirmRenewal(long leaseId, ConfirmationCallback callback) {
-    Leader leader = findLeader();
-    if (leader == null) {
-      callback.onCompleted(false);
-    } else {
-      leader.getQuorum().confirmRenewal(leaseId, callback);
-    }
-  }
-
-  @Override
-  public void recordAppliedRenewal(long leaseId) {
-    group.getLeaseRenewals().recordRenewal(leaseId);
-  }
-
-  @Override
-  public OptionalLong findRenewalAgeNanos(long leaseId) {
-    return group.getLeaseRenewals().findAgeNanos(leaseId);
-  }
-
-  private @Nullable Leader findLeader() {
-    return isLeader() ? announcedLeader : null;
-  }
-
-  @Override
-  public long getFollowerBacklogDelayMs() {
-    Leader leader = findLeader();
-    return leader == null ? 0 : leader.getQuorum().computeBacklogDelayMs();
-  }
-
-  @Override
-  public long getAppliedPosition() {
-    return generation.applier().getAppliedPosition();
   }
 
   /** Releases all resources. Nothing is flushed: whatever was acknowledged is already durable. */
@@ -951,7 +693,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     if (!isClosed) {
       isClosed = true;
       node.becomeFollower(GroupView.NO_NODE);
-      announceLeadership();
+      leadership.announceLeadership();
       generation.close();
       log.close();
     }

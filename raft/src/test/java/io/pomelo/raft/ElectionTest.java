@@ -28,7 +28,7 @@ class ElectionTest extends ThreeNodeTestBase {
     leader.setPaused(true);
     fixture.awaitOtherLeader(leader, 2000);
     leader.setPaused(false);
-    assertThat(awaitResult(leader.getReplica()::confirmLeadership)).isFalse();
+    assertThat(awaitResult(leader.getReplica().getLog()::confirmLeadership)).isFalse();
     fixture.assertConvergence();
   }
 
@@ -39,8 +39,8 @@ class ElectionTest extends ThreeNodeTestBase {
     group.isolateNode(leader);
     group.runFor(2000 - fixture.awaitOtherLeader(leader, 2000));
     assertThat(leader.getReplica().isLeader()).isFalse();
-    assertThat(leader.getReplica().getLeaderId()).isEqualTo(-1);
-    assertThat(leader.getReplica().hasRecentLeaderContact()).isFalse();
+    assertThat(leader.getReplica().getLog().getLeaderId()).isEqualTo(-1);
+    assertThat(leader.getReplica().getLog().hasRecentLeaderContact()).isFalse();
   }
 
   @ParameterizedTest
@@ -214,7 +214,7 @@ class ElectionTest extends ThreeNodeTestBase {
     GroupFixture single = new GroupFixture(1, 1);
     single.awaitCommands(300);
     SimulatedNode<CheckedMachine> node = single.group.awaitLeader();
-    assertThat(node.getReplica().getMajorityWallTimeMs()).isEqualTo(node.getWallTimeMs());
+    assertThat(node.getReplica().getLog().getMajorityWallTimeMs()).isEqualTo(node.getWallTimeMs());
     node.cutPower();
     node.start();
     single.assertConvergence();

@@ -72,6 +72,7 @@ final class GroupFixture {
           byte[] body = new byte[random.nextInt(random.nextInt(20) == 0 ? 12_000 : 200)];
           random.nextBytes(body);
           node.getReplica()
+              .getLog()
               .propose(random.nextInt(EntryPayload.HAND_OVER), Unpooled.wrappedBuffer(body));
         }
         if (random.nextInt(10) == 0) {
@@ -88,6 +89,7 @@ final class GroupFixture {
     long leaseId = history.size() % 8;
     long startNanos = node.getMonotonicNanos();
     node.getReplica()
+        .getLog()
         .confirmRenewal(
             leaseId,
             isConfirmed -> {
@@ -108,7 +110,7 @@ final class GroupFixture {
     }
     renewalNanos.forEach(
         (leaseId, startNanos) -> {
-          long ageNanos = leader.getReplica().findRenewalAgeNanos(leaseId).orElse(0);
+          long ageNanos = leader.getReplica().getLog().findRenewalAgeNanos(leaseId).orElse(0);
           if (ageNanos > leader.getMonotonicNanos() - startNanos) {
             throw new AssertionError(
                 "node " + leader.getNodeId() + " has missed a renewal of lease " + leaseId);
@@ -164,7 +166,7 @@ final class GroupFixture {
   /** Returns whether {@code node} is complete, and a voter in the current leader's membership. */
   boolean isVoting(SimulatedNode<CheckedMachine> node) {
     return node.isRunning()
-        && node.getReplica().hasRecentLeaderContact()
+        && node.getReplica().getLog().hasRecentLeaderContact()
         && group
             .findLeader()
             .filter(leader -> leader.getStatus().membership().voters().contains(node.getVoter()))

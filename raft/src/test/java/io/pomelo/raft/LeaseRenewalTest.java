@@ -110,7 +110,9 @@ class LeaseRenewalTest extends ThreeNodeTestBase {
   }
 
   private void renewLease() {
-    assertThat(awaitResult(callback -> leader.getReplica().confirmRenewal(LEASE_ID, callback)))
+    assertThat(
+            awaitResult(
+                callback -> leader.getReplica().getLog().confirmRenewal(LEASE_ID, callback)))
         .isTrue();
   }
 
@@ -132,6 +134,6 @@ class LeaseRenewalTest extends ThreeNodeTestBase {
   }
 
   private static OptionalLong findAgeNanos(SimulatedNode<CheckedMachine> node) {
-    return node.getReplica().findRenewalAgeNanos(LEASE_ID);
+    return node.getReplica().getLog().findRenewalAgeNanos(LEASE_ID);
   }
 }

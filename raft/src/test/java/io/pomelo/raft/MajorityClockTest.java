@@ -49,7 +49,7 @@ class MajorityClockTest extends ThreeNodeTestBase {
   void majorityTimeIsUnknownWithoutRecentReadings() {
     leader.setPaused(true);
     group.runFor(1100);
-    assertThat(leader.getReplica().getMajorityWallTimeMs()).isEqualTo(Long.MIN_VALUE);
+    assertThat(leader.getReplica().getLog().getMajorityWallTimeMs()).isEqualTo(Long.MIN_VALUE);
   }
 
   private void assertMajorityTimeIsAccurate() {
@@ -58,7 +58,8 @@ class MajorityClockTest extends ThreeNodeTestBase {
         3000,
         () -> {
           long lagMs =
-              group.getClock().getWallTimeMs() - leader.getReplica().getMajorityWallTimeMs();
+              group.getClock().getWallTimeMs()
+                  - leader.getReplica().getLog().getMajorityWallTimeMs();
           return lagMs >= 0 && lagMs <= 100;
         });
   }

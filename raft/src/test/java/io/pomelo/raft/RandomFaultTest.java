@@ -50,7 +50,7 @@ class RandomFaultTest {
           for (SimulatedNode<CheckedMachine> node : group.getNodes()) {
             if (node.isRunning()) {
               Replica<CheckedMachine> replica = node.getReplica();
-              assertThat(replica.getRestoreGeneration()).isZero();
+              assertThat(replica.getLog().getRestoreGeneration()).isZero();
               commits.add(replica.getStoredCommit());
               commits.forEach(commit -> replica.recordWitnessedCommit(commit, "the test"));
             }

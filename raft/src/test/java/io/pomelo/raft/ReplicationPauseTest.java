@@ -62,7 +62,7 @@ class ReplicationPauseTest extends ThreeNodeTestBase {
     fixture.awaitOtherLeader(leader, 2000);
     long truncatedPosition = leader.getStatus().durablePosition();
     // The end of the truncated entry is inside this one.
-    group.awaitLeader().getReplica().propose(1, Unpooled.wrappedBuffer(new byte[40_000]));
+    group.awaitLeader().getReplica().getLog().propose(1, Unpooled.wrappedBuffer(new byte[40_000]));
     leader.getMachine().setNearDiskBudget(true);
     group.getNetwork().clearFaults();
     List<AppendResponse> responses = recordMessages(AppendResponse.class);

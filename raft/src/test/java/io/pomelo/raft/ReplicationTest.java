@@ -30,12 +30,12 @@ class ReplicationTest extends ThreeNodeTestBase {
         IntStream.of(0, 10, 5000, 100_000, 1)
             .mapToObj(size -> proposeText("x".repeat(size)))
             .toList();
-    assertThat(leader.getReplica().getUnappliedBytes()).isGreaterThan(105_000);
+    assertThat(leader.getReplica().getLog().getUnappliedBytes()).isGreaterThan(105_000);
     group.runFor(200);
     assertThat(fixture.history.subList(firstIndex, fixture.history.size()))
         .extracting(CheckedMachine.AppliedCommand::position)
         .isEqualTo(positions);
-    assertThat(leader.getReplica().getUnappliedBytes()).isZero();
+    assertThat(leader.getReplica().getLog().getUnappliedBytes()).isZero();
   }
 
   @Test
@@ -206,26 +206,26 @@ class ReplicationTest extends ThreeNodeTestBase {
 
   @Test
   void leadershipIsConfirmedOnlyByLaterResponses() {
-    assertThat(awaitResult(leader.getReplica()::confirmLeadership)).isTrue();
-    assertThat(awaitResult(follower.getReplica()::confirmLeadership)).isFalse();
+    assertThat(awaitResult(leader.getReplica().getLog()::confirmLeadership)).isTrue();
+    assertThat(awaitResult(follower.getReplica().getLog()::confirmLeadership)).isFalse();
     group.isolateNode(leader);
-    assertThat(awaitResult(leader.getReplica()::confirmLeadership)).isFalse();
+    assertThat(awaitResult(leader.getReplica().getLog()::confirmLeadership)).isFalse();
   }
 
   @Test
   void followerReportsApplyLagAndLossOfLeaderContact() {
     follower.getExecutors().logWriter.setPaused(true);
     fixture.awaitCommands(20);
-    assertThat(follower.getReplica().getApplyLagBytes()).isPositive();
-    assertThat(follower.getReplica().hasRecentLeaderContact()).isTrue();
+    assertThat(follower.getReplica().getLog().getApplyLagBytes()).isPositive();
+    assertThat(follower.getReplica().getLog().hasRecentLeaderContact()).isTrue();
     follower.setPaused(true);
     group.runFor(1000);
-    assertThat(follower.getReplica().hasRecentLeaderContact()).isFalse();
+    assertThat(follower.getReplica().getLog().hasRecentLeaderContact()).isFalse();
   }
 
   @Test
   void followerCannotPropose() {
-    assertThatThrownBy(() -> follower.getReplica().propose(7, Unpooled.EMPTY_BUFFER))
+    assertThatThrownBy(() -> follower.getReplica().getLog().propose(7, Unpooled.EMPTY_BUFFER))
         .isInstanceOf(IllegalStateException.class)
         .hasMessageContaining("command type 7");
   }

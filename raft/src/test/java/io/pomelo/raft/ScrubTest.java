@@ -40,7 +40,7 @@ class ScrubTest {
   @BeforeEach
   void writeLog() {
     while (node.getStatus().endPosition() <= (SEGMENT_COUNT - 1) * BYTES_PER_SECOND) {
-      node.getReplica().propose(1, Unpooled.buffer().writeZero(1000));
+      node.getReplica().getLog().propose(1, Unpooled.buffer().writeZero(1000));
       group.runFor(10);
     }
     // The first pass ends, and that is saved.
@@ -81,7 +81,7 @@ class ScrubTest {
       waitMs = reads.getTaskCount() == 0 ? 0 : waitMs + 10;
       reads.setPaused(waitMs < 500);
       if (isLogGrowing) {
-        node.getReplica().propose(1, Unpooled.buffer().writeZero(10));
+        node.getReplica().getLog().propose(1, Unpooled.buffer().writeZero(10));
       }
       group.runFor(10);
     }

@@ -56,7 +56,7 @@ class SnapshotTest extends ThreeNodeTestBase {
     List<SnapshotMessage.Manifest> manifests = recordMessages(SnapshotMessage.Manifest.class);
     startFollowerBehindDeletedLog();
     CheckedMachine oldMachine = follower.getMachine();
-    assertThat(follower.getReplica().hasRecentLeaderContact()).isFalse();
+    assertThat(follower.getReplica().getLog().hasRecentLeaderContact()).isFalse();
     fixture.assertConvergence();
     assertThat(manifests).hasSize(1);
     assertThat(follower.getMachine()).isNotSameAs(oldMachine);

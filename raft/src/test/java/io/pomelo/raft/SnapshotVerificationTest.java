@@ -29,14 +29,16 @@ class SnapshotVerificationTest {
   @BeforeEach
   void rebuildNode() {
     while (leader.getStatus().startPosition() == 0) {
-      leader.getReplica().propose(1, Unpooled.buffer().writeZero(1000));
+      leader.getReplica().getLog().propose(1, Unpooled.buffer().writeZero(1000));
       group.runFor(10);
     }
     rebuiltNode.stop();
     rebuiltNode.eraseDisk();
     rebuiltNode.start();
     group.runUntil(
-        "the rebuilt node votes", 30_000, rebuiltNode.getReplica()::hasRecentLeaderContact);
+        "the rebuilt node votes",
+        30_000,
+        rebuiltNode.getReplica().getLog()::hasRecentLeaderContact);
   }
 
   @Test

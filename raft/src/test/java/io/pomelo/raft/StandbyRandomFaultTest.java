@@ -71,7 +71,7 @@ class StandbyRandomFaultTest {
     for (SimulatedNode<CheckedMachine> node : group.getNodes()) {
       if (node.isRunning() && node.getReplica().getRegion().isActive()) {
         Replica<CheckedMachine> replica = node.getReplica();
-        assertThat(replica.getRestoreGeneration()).isZero();
+        assertThat(replica.getLog().getRestoreGeneration()).isZero();
         commits.add(replica.getStoredCommit());
         commits.forEach(commit -> replica.recordWitnessedCommit(commit, "the test"));
       }

@@ -74,7 +74,7 @@ class StandbyTest {
     group.runUntil(
         "a majority of the standby has the entries",
         10_000,
-        () -> group.awaitLeader().getReplica().getStandbyPosition() >= position);
+        () -> group.awaitLeader().getReplica().getLog().getStandbyPosition() >= position);
   }
 
   @Test
@@ -87,7 +87,7 @@ class StandbyTest {
 
     assertThat(regions.getStandbyNodes().getFirst().getStatus().durablePosition())
         .isGreaterThan(position);
-    assertThat(group.awaitLeader().getReplica().getStandbyPosition())
+    assertThat(group.awaitLeader().getReplica().getLog().getStandbyPosition())
         .isPositive()
         .isLessThanOrEqualTo(position);
   }
@@ -118,7 +118,7 @@ class StandbyTest {
       assertThat(regions.awaitPrimaryLeader()).isLessThan(1000);
       regions.assertConvergence();
     }
-    assertThat(group.awaitLeader().getReplica().getRestoreGeneration()).isZero();
+    assertThat(group.awaitLeader().getReplica().getLog().getRestoreGeneration()).isZero();
     group.getNodes().forEach(SimulatedNode::stop);
   }
 
@@ -157,7 +157,7 @@ class StandbyTest {
     regions.awaitPrimaryLeader();
 
     assertThat(group.awaitLeader()).isEqualTo(standby.getLast());
-    assertThat(group.awaitLeader().getReplica().getRestoreGeneration()).isPositive();
+    assertThat(group.awaitLeader().getReplica().getLog().getRestoreGeneration()).isPositive();
     fixture.assertConvergence(standby);
   }
 

@@ -48,7 +48,7 @@ abstract class ThreeNodeTestBase {
   }
 
   long proposeText(String text) {
-    return leader.getReplica().propose(1, Unpooled.copiedBuffer(text, UTF_8));
+    return leader.getReplica().getLog().propose(1, Unpooled.copiedBuffer(text, UTF_8));
   }
 
   static ByteBuf encodeMessage(

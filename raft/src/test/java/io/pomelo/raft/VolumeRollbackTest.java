@@ -75,7 +75,7 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
     follower.getReplica().checkStoredCommit(ownCommit, "the test");
 
     fixture.assertConvergence(List.of(follower, otherFollower));
-    assertThat(group.awaitLeader().getReplica().getRestoreGeneration()).isZero();
+    assertThat(group.awaitLeader().getReplica().getLog().getRestoreGeneration()).isZero();
   }
 
   @Test
@@ -86,7 +86,7 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
       node.getReplica().recordWitnessedCommit(lostCommit, "the test");
     }
     fixture.assertConvergence();
-    assertThat(group.awaitLeader().getReplica().getRestoreGeneration()).isPositive();
+    assertThat(group.awaitLeader().getReplica().getLog().getRestoreGeneration()).isPositive();
 
     leader.kill();
     follower.getReplica().recordWitnessedCommit(lostCommit, "the test");
@@ -100,13 +100,13 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
     rollBackGroup(/* beginsTerm= */ false);
     group.getNodes().forEach(SimulatedNode::start);
     fixture.assertConvergence();
-    assertThat(group.awaitLeader().getReplica().getRestoreGeneration()).isZero();
+    assertThat(group.awaitLeader().getReplica().getLog().getRestoreGeneration()).isZero();
 
     Replica<CheckedMachine> informed = group.getNodes().get((int) (seed % 3)).getReplica();
     informed.recordWitnessedCommit(lostCommit, "the test");
     group.runFor(2000);
     fixture.assertConvergence();
-    assertThat(group.awaitLeader().getReplica().getRestoreGeneration()).isPositive();
+    assertThat(group.awaitLeader().getReplica().getLog().getRestoreGeneration()).isPositive();
 
     informed.recordWitnessedCommit(lostCommit, "the test");
     fixture.assertLeaderStableFor(group.awaitLeader(), 2000);

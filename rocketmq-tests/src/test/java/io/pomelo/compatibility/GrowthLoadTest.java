@@ -26,13 +26,18 @@ import org.apache.rocketmq.client.impl.MQClientManager;
 import org.apache.rocketmq.common.consumer.ConsumeFromWhere;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
-/** Every kind of Remoting consumer has a backlog while its queues are split and moved. */
+/**
+ * Every kind of Remoting consumer has a backlog while its queues are split and moved. The group
+ * admits a burst only as fast as it delivers it, which on a busy machine exceeds the send timeout.
+ */
 @Isolated
+@Tag("idle-machine")
 @Timeout(600)
 class GrowthLoadTest extends Scenario {
   private static final int KEY_COUNT = 64;
@@ -90,6 +95,7 @@ class GrowthLoadTest extends Scenario {
                 .diskBudget(512L << 20)
                 .budgets(new Settings().set(Setting.ROCKETMQ_DRAIN_TIME, "0s"))
                 .start());
+    TestCluster.setSplitDelay(cluster, "0s");
     nameServer = cluster.getConfigs().getFirst().rocketMqAddress().toString();
     PomeloClient client = addResource(PomeloClient.builder().servers(cluster.getServers()).build());
     AdminClient admin = client.newAdminClient();

@@ -51,6 +51,7 @@ final class PositionRun implements AutoCloseable {
     SECOND_MEMBER,
     RESTART_MEMBER,
     RECONNECT,
+    PAUSE_GROUP,
     SPLIT,
     MOVE,
     KILL_LEADER,
@@ -92,6 +93,7 @@ final class PositionRun implements AutoCloseable {
             .diskBudget(512L << 20)
             .budgets(new Settings().set(Setting.ROCKETMQ_DRAIN_TIME, "0s"))
             .start();
+    TestCluster.setSplitDelay(cluster, "0s");
     client = PomeloClient.builder().servers(cluster.getServers()).build();
     admin = client.newAdminClient();
     producer = client.newProducer();
@@ -144,6 +146,7 @@ final class PositionRun implements AutoCloseable {
           case SECOND_MEMBER -> tasks.add(() -> group.runSecondMember(Duration.ofSeconds(3)));
           case RESTART_MEMBER -> tasks.add(() -> restartMember(group));
           case RECONNECT -> tasks.add(() -> closeConnections(group));
+          case PAUSE_GROUP -> tasks.add(() -> pauseGroup(group));
           default -> {}
         }
       }
@@ -213,6 +216,17 @@ final class PositionRun implements AutoCloseable {
     } catch (PomeloException e) {
       log(group.name + " reset fails: " + e);
     }
+  }
+
+  private void pauseGroup(RecordedGroup group) throws InterruptedException {
+    setPaused(group, true);
+    Thread.sleep(MAX_EVENT_DELAY_MS);
+    setPaused(group, false);
+  }
+
+  private void setPaused(RecordedGroup group, boolean isPaused) {
+    Scenario.awaitAssertion(() -> admin.getConsumerGroups().setPaused(group.name, null, isPaused));
+    log(group.name + (isPaused ? " is paused" : " is resumed"));
   }
 
   /** No commit may return below the reset's offsets. */

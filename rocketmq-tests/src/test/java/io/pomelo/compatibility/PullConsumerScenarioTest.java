@@ -2,8 +2,10 @@ package io.pomelo.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.client.ConsumerGroupAdmin;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ResetTarget;
+import io.pomelo.protocol.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.rocketmq.client.consumer.DefaultLitePullConsumer;
@@ -41,6 +43,46 @@ class PullConsumerScenarioTest extends Scenario {
     assertStatus(consumer.pull(queue, "absent", 0, 32), PullStatus.NO_MATCHED_MSG);
     assertStatus(consumer.pull(queue, "*", 5, 32), PullStatus.NO_NEW_MSG);
     assertStatus(consumer.pull(queue, "*", 9, 32), PullStatus.OFFSET_ILLEGAL);
+  }
+
+  /** A replay would end at the consumer's next report, before its keys' later messages. */
+  @Test
+  void reconnectedConsumerFollowsAResetBeforeItsFirstReport() throws Exception {
+    checkResetAfterReconnection(/* usesOffsetStore= */ true);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "remoting-pull-consumer-without-store-replays",
+      message = "after the reset")
+  void reconnectedConsumerWithItsOwnOffsetsFollowsAResetBeforeItsFirstCommit() throws Exception {
+    checkResetAfterReconnection(/* usesOffsetStore= */ false);
+  }
+
+  private void checkResetAfterReconnection(boolean usesOffsetStore) throws Exception {
+    ConsumerGroupAdmin groups = openNativeClient().newAdminClient().getConsumerGroups();
+    DefaultMQProducer producer = createTopic(1);
+    MessageQueue queue =
+        producer.send(createBodies(5).stream().map(this::createMessage).toList()).getMessageQueue();
+    DefaultMQPullConsumer consumer = startPullConsumer(group);
+    awaitAssertion(() -> assertThat(consumer.fetchConsumeOffset(queue, true)).isZero());
+    consumer.updateConsumeOffset(queue, consumer.pull(queue, "*", 0, 1).getNextBeginOffset());
+    consumer.getOffsetStore().updateConsumeOffsetToBroker(queue, 1, false);
+    if (!usesOffsetStore) {
+      consumer.getOffsetStore().removeOffset(queue);
+    }
+    groups.applyReset(groups.planReset(group, topic, ResetTarget.toLatest()));
+    abandonConnections(consumer);
+
+    assertThat(getBodies(startPullConsumer(group).pull(queue, "*", 1, 1).getMsgFoundList()))
+        .as("messages of a tool without an offset")
+        .containsExactly("body-1");
+    PullResult result = consumer.pull(queue, "*", 1, 1);
+
+    assertThat(result.getPullStatus())
+        .as("status after the reset")
+        .isEqualTo(PullStatus.OFFSET_ILLEGAL);
+    assertThat(result.getNextBeginOffset()).isEqualTo(5);
   }
 
   @Test

@@ -118,11 +118,10 @@ public abstract class Scenario {
   }
 
   /** Makes the consumer's next request to each node open a new connection. */
-  protected static void abandonConnections(DefaultMQPushConsumer consumer) throws Exception {
+  protected static void abandonConnections(ClientConfig consumer) throws Exception {
     Object connections =
-        consumer
-            .getDefaultMQPushConsumerImpl()
-            .getmQClientFactory()
+        MQClientManager.getInstance()
+            .getOrCreateMQClientInstance(consumer)
             .getMQClientAPIImpl()
             .getRemotingClient();
     Field channelTables = connections.getClass().getDeclaredField("channelTables");

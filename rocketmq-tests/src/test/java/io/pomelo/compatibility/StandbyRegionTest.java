@@ -1,10 +1,12 @@
 package io.pomelo.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.TopicSettings;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.server.admin.RegionFailover;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalRegions;
@@ -121,16 +123,25 @@ class StandbyRegionTest extends Scenario {
     sendAndAwaitDelivery("after the failover");
   }
 
+  /** A default client makes one query in 30 s, to one name server. */
+  @Test
+  @ExpectedFailure(
+      bug = "standby-fenced-name-server-keeps-clients",
+      message =
+          "(?s)the query of a fenced name server.*Remoting(SendRequest|Connect|Timeout)Exception")
+  void fencedNameServerAnswersWithTheNewPrimary() throws Exception {
+    fenceFirstRegion();
+    var client = producer.getDefaultMQProducerImpl().getMqClientFactory().getMQClientAPIImpl();
+    client.updateNameServerAddressList(first.getConfigs().getFirst().rocketMqAddress().toString());
+
+    assertThatNoException()
+        .as("the query of a fenced name server")
+        .isThrownBy(() -> client.getTopicRouteInfoFromNameServer(topic, 3000));
+  }
+
   @Test
   void clientLeavesAFencedNameServer() throws Exception {
-    first.killNodes(first.listNodeIds());
-    failOver();
-    first.restartNodes(first.listNodeIds());
-    awaitAssertion(
-        () ->
-            assertThat(regions.createAdmin().fetchView().reports().values())
-                .filteredOn(report -> report.isFenced())
-                .hasSize(3));
+    fenceFirstRegion();
     DefaultMQProducer lateProducer = new DefaultMQProducer(createName("producers"));
     configureClient(lateProducer);
     // The client keeps this choice when its list grows.
@@ -146,6 +157,17 @@ class StandbyRegionTest extends Scenario {
     assertThat(IntStream.range(0, 4).anyMatch(_ -> catchThrowable(routeQuery) == null))
         .as("a route query succeeded")
         .isTrue();
+  }
+
+  private void fenceFirstRegion() throws Exception {
+    first.killNodes(first.listNodeIds());
+    failOver();
+    first.restartNodes(first.listNodeIds());
+    awaitAssertion(
+        () ->
+            assertThat(regions.createAdmin().fetchView().reports().values())
+                .filteredOn(report -> report.isFenced())
+                .hasSize(3));
   }
 
   private void failOver() throws Exception {

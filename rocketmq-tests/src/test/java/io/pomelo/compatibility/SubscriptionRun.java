@@ -82,6 +82,7 @@ final class SubscriptionRun implements AutoCloseable {
             .diskBudget(512L << 20)
             .budgets(new Settings().set(Setting.ROCKETMQ_DRAIN_TIME, "0s"))
             .start();
+    TestCluster.setSplitDelay(cluster, "0s");
     client = PomeloClient.builder().servers(cluster.getServers()).build();
     admin = client.newAdminClient();
     random = new Random(seed);

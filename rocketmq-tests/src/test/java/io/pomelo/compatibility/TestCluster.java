@@ -1,11 +1,13 @@
 package io.pomelo.compatibility;
 
+import io.pomelo.client.PomeloClient;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.rocketmq.common.UtilAll;
@@ -37,6 +39,19 @@ public final class TestCluster implements BeforeAllCallback {
 
   private static void setCluster(LocalCluster runningCluster) {
     cluster = runningCluster;
+  }
+
+  /**
+   * With {@code "0s"}, consumers find a child only after its split, as those with a late route do.
+   * The system property {@code split.delay} replaces {@code delay}.
+   */
+  public static void setSplitDelay(LocalCluster target, String delay) {
+    try (PomeloClient client = PomeloClient.builder().servers(target.getServers()).build()) {
+      client
+          .newAdminClient()
+          .getCluster()
+          .changeSettings(Map.of("split-delay", System.getProperty("split.delay", delay)));
+    }
   }
 
   public static boolean isPomelo() {
@@ -81,6 +96,7 @@ public final class TestCluster implements BeforeAllCallback {
               .diskBudget(512L << 20)
               .budgets(new Settings().set(Setting.ROCKETMQ_DRAIN_TIME, "6s"))
               .start();
+      setSplitDelay(cluster, "0s");
     }
 
     @Override

@@ -25,9 +25,9 @@ final class ControllerMembership {
 
   /** Takes the next step, if there is one. Call it regularly on the leader. */
   static void reconcileMembers(Replica<Controller> leader) {
-    Membership membership = leader.findCommittedMembership().orElse(null);
+    Membership membership = leader.getLeadership().findCommittedMembership().orElse(null);
     // An unapplied command may raise the format version, or change the listed nodes.
-    if (membership == null || leader.getUnappliedBytes() > 0) {
+    if (membership == null || leader.getLog().getUnappliedBytes() > 0) {
       return;
     }
     Controller controller = leader.getStateMachine();

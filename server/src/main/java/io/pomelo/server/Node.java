@@ -263,7 +263,8 @@ public final class Node implements AutoCloseable {
       rocketMqListener.setFenced(replicas.getBrokerReplica().getRegion().isFenced());
       pollReplicas(replicas);
       replicaThread.setMaxPollDelayMs(replicas.getMaxPollDelayMs());
-      clientListener.setCommitIntervalNanos(replicas.getBrokerReplica().getCommitIntervalNanos());
+      clientListener.setCommitIntervalNanos(
+          replicas.getBrokerReplica().getLog().getCommitIntervalNanos());
     }
     router.poll();
     clientListener.flushResponses();

@@ -46,6 +46,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -162,7 +163,7 @@ public final class NodeReplicas {
       int maxFormatVersion) {
     balancer.setPreferredNodeIds(probe.preferredLeaderIds());
     upgradeGate.recordClusterVersion(probe.formatVersion());
-    Optional<Membership> membership = broker.findCommittedMembership();
+    Optional<Membership> membership = broker.getLeadership().findCommittedMembership();
     return new NodeReport(
         profile,
         directoryId,
@@ -172,9 +173,12 @@ public final class NodeReplicas {
         membership.map(Membership::getVoterIds).orElse(List.of()),
         membership.map(Membership::getNodeIds).orElse(List.of()).stream()
             .map(
-                memberId -> new NodeReport.Silence(memberId, broker.getFollowerSilenceMs(memberId)))
+                memberId ->
+                    new NodeReport.Silence(
+                        memberId, broker.getLeadership().getFollowerSilenceMs(memberId)))
             .toList(),
-        maxFormatVersion);
+        maxFormatVersion,
+        TimeUnit.NANOSECONDS.toMillis(broker.getDiskWaitNanos()));
   }
 
   private Optional<NodeMonitor> findMonitor() {

@@ -251,7 +251,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   boolean isCurrentStandby() {
     return replicas != null
         && replicas.getBrokerReplica().getRegion().isFollowingPrimary()
-        && replicas.getBrokerReplica().getApplyLagBytes() <= Limits.MAX_COMMAND_BYTES;
+        && replicas.getBrokerReplica().getLog().getApplyLagBytes() <= Limits.MAX_COMMAND_BYTES;
   }
 
   /** Returns the newest topology that a bootstrapped node has applied, or received from a peer. */
@@ -461,7 +461,8 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
                 /* isVoting= */ false,
                 List.of(),
                 List.of(),
-                maxFormatVersion)
+                maxFormatVersion,
+                /* diskStallMs= */ 0)
             : replicas.answerProbe(
                 probe,
                 directory.getProfile(),

@@ -61,14 +61,17 @@ final class RecoveryRequests {
   private static void resumeApply(Request request, Replica<?> replica, long pauseId) {
     replica.getApplyPause().endPause(pauseId);
     // A successor would have acknowledged requests during the pause.
-    replica.confirmLeadership(
-        isConfirmed -> {
-          if (isConfirmed) {
-            request.sendResponse(Encodable.EMPTY);
-          } else {
-            request.sendError(ErrorCode.NOT_LEADER, "the node lost leadership during the pause");
-          }
-        });
+    replica
+        .getLog()
+        .confirmLeadership(
+            isConfirmed -> {
+              if (isConfirmed) {
+                request.sendResponse(Encodable.EMPTY);
+              } else {
+                request.sendError(
+                    ErrorCode.NOT_LEADER, "the node lost leadership during the pause");
+              }
+            });
   }
 
   private static void forceMembership(Request request, Replica<?> replica, Membership membership) {

@@ -85,6 +85,7 @@ public final class ReplicaFactory {
         logWritePriority,
         new ReleaseCheck(
             limits.brokerReplica().getMinServingVersion(),
+            localNode.groupId(),
             newestPlan,
             environment.requestSender(),
             environment.clock()));

@@ -18,6 +18,7 @@ import io.pomelo.simulation.cluster.SimulatedCluster;
 import io.pomelo.simulation.fault.FaultScheduler;
 import io.pomelo.simulation.fault.FaultSettings;
 import io.pomelo.simulation.growth.GrowthOperator;
+import io.pomelo.simulation.growth.SealedWorkload;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.LogCapture;
 import io.pomelo.simulation.kernel.RecoveryPath;
@@ -76,6 +77,7 @@ public final class Simulation {
   private @Nullable AdministeredWorkload administration;
   private @Nullable StockWorkload stockClients;
   private @Nullable SubscriptionWorkload subscriptions;
+  private @Nullable SealedWorkload sealedTopic;
 
   /** Creates a run that starts with {@link #startCluster} and ends with {@link #finishRun}. */
   public Simulation(
@@ -132,6 +134,10 @@ public final class Simulation {
         simulation.scheduleUpgrade(hasGrowth);
       }
       simulation.startCluster();
+      if (isUpgrade && hasGrowth) {
+        simulation.sealedTopic =
+            new SealedWorkload(kernel, simulation.cluster, simulation.workload);
+      }
       if (simulation.hasSpares()) {
         simulation.enableReplacement();
       }
@@ -210,6 +216,9 @@ public final class Simulation {
         ClusterSetting.REPLACEMENT_DELAY, kernel.getRandom().nextInt(1000, 2500) + "ms");
     if (kernel.getRandom().nextBoolean()) {
       clusterOperator.changeSetting(ClusterSetting.MAX_MISSING_PERCENT, "100");
+    }
+    if (kernel.getRandom().nextBoolean()) {
+      clusterOperator.changeSetting(ClusterSetting.SPARE_REUSE, ClusterSetting.ANY_GROUP);
     }
   }
 
@@ -350,6 +359,10 @@ public final class Simulation {
             !workload.hasIncompleteCalls()
                 && cluster.isIdle()
                 && cluster.allBrokersMatch(broker -> PendingWork.listItems(broker).isEmpty()));
+    if (sealedTopic != null) {
+      sealedTopic.awaitConversion();
+      sealedTopic.checkCompleteHistory();
+    }
     if (operator != null) {
       runUntil("all moves and removals are complete", operator::isSettled);
     }

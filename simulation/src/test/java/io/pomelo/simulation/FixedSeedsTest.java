@@ -3,7 +3,6 @@ package io.pomelo.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.simulation.fault.FaultType;
-import io.pomelo.simulation.growth.GrowthEvent;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.stock.StockEvent;
 import java.util.Arrays;
@@ -16,9 +15,10 @@ import org.junit.jupiter.api.Timeout;
 class FixedSeedsTest {
   private static final int MIN_SEED_COUNT = 80;
   private static final int MAX_SEED_COUNT = 400;
-  private static final int MAX_GROWTH_SEED_COUNT = 100;
   private static final int BATCH_SIZE = 20;
-  private static final int THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  /** More seeds at once would need a larger heap. */
+  static final int THREAD_COUNT = Math.min(10, Runtime.getRuntime().availableProcessors());
 
   /**
    * Any change to the product changes what a seed does, so no short list of seeds reaches the rare
@@ -41,26 +41,6 @@ class FixedSeedsTest {
       assertThat(report.listFailures()).isEmpty();
     }
     assertThat(listUnreachedEvents(report)).as("faults and paths that no seed reached").isEmpty();
-  }
-
-  @Test
-  @Timeout(value = 10, unit = TimeUnit.MINUTES)
-  void firstSeedsWithGrowthPassAndReachEveryOperation() throws InterruptedException {
-    SweepReport report = new SweepReport(0);
-
-    for (int firstSeed = 0;
-        firstSeed < MAX_GROWTH_SEED_COUNT
-            && Arrays.stream(GrowthEvent.values()).anyMatch(event -> report.countSeeds(event) == 0);
-        firstSeed += BATCH_SIZE) {
-      SeedSweep.runSeeds(
-          firstSeed,
-          BATCH_SIZE,
-          THREAD_COUNT,
-          seed -> Simulation.runSeed(seed, /* hasGrowth= */ true, null),
-          report::addResult);
-      assertThat(report.listFailures()).isEmpty();
-    }
-    assertThat(GrowthEvent.values()).allMatch(event -> report.countSeeds(event) > 0, "was reached");
   }
 
   private static List<Enum<?>> listUnreachedEvents(SweepReport report) {

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Translates between the driver's values and a Pomelo producer's results and exceptions. */
-final class PomeloProducer implements DriverProducer {
+public class PomeloProducer implements DriverProducer {
   private final PomeloClient client;
   private final Producer producer;
 
@@ -28,7 +28,7 @@ final class PomeloProducer implements DriverProducer {
    */
   private volatile boolean closed;
 
-  PomeloProducer(PomeloClient client, Producer producer) {
+  protected PomeloProducer(PomeloClient client, Producer producer) {
     this.client = client;
     this.producer = producer;
   }
@@ -103,7 +103,8 @@ final class PomeloProducer implements DriverProducer {
     }
   }
 
-  private SendReceipt createReceipt(SendResult result, @Nullable PreparedTransaction transaction) {
+  protected SendReceipt createReceipt(
+      SendResult result, @Nullable PreparedTransaction transaction) {
     if (transaction == null && result.getDeliverAtMs() == 0) {
       return SendReceipt.ACKNOWLEDGED;
     }
@@ -146,7 +147,7 @@ final class PomeloProducer implements DriverProducer {
     return new SendReceipt(outcome, null, null, failure.getMessage());
   }
 
-  private static Message toMessage(OutgoingMessage message) {
+  public static Message toMessage(OutgoingMessage message) {
     Message.Builder builder =
         Message.builder(message.topic()).key(message.key()).body(message.body());
     if (message.dueAtMs() != 0) {

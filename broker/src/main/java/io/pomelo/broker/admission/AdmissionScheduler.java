@@ -48,6 +48,11 @@ public final class AdmissionScheduler<F extends Flow> {
   private static final long MIN_RESERVE_COST_PER_SECOND = 2 * MIN_WINDOW_COST;
   private static final long RESERVE_BURST_MS = 100;
 
+  // The sends that have waited for a handover arrive together. The windows follow the recent
+  // throughput, which lacks them, so this much may exceed the windows for a short time.
+  private static final long HANDOVER_ALLOWANCE_COST = 16 * MIN_WINDOW_COST;
+  private static final long HANDOVER_ALLOWANCE_MS = 1000;
+
   private final BrokerContext context;
   private final ReplicaBacklog backlog;
   private final Supplier<@Nullable String> spaceCheck;
@@ -61,6 +66,8 @@ public final class AdmissionScheduler<F extends Flow> {
 
   private long updateMs;
   private long nextExpiryMs;
+  private long allowanceEndCost;
+  private long allowanceEndMs;
 
   /**
    * Creates the scheduler of a term.
@@ -113,6 +120,12 @@ public final class AdmissionScheduler<F extends Flow> {
   /** Reports the apply of each admitted batch, in order. */
   public void recordApply(ByteBuf body) {
     commitWindow.recordApply(readMonotonicMs(), computeCost(body));
+  }
+
+  /** Reports that this group has taken a shard over. */
+  public void recordActivation() {
+    allowanceEndCost = commitWindow.getAdmittedCost() + HANDOVER_ALLOWANCE_COST;
+    allowanceEndMs = readMonotonicMs() + HANDOVER_ALLOWANCE_MS;
   }
 
   /** Updates the windows, and admits the waiting batches that fit. */
@@ -206,9 +219,10 @@ public final class AdmissionScheduler<F extends Flow> {
   }
 
   private boolean hasWindowCapacity(long cost) {
+    long admittedCost = commitWindow.getAdmittedCost();
     return spaceShortage == null
-        && commitWindow.hasCapacity(cost)
-        && backlogWindow.hasCapacity(commitWindow.getAdmittedCost());
+        && ((commitWindow.hasCapacity(cost) && backlogWindow.hasCapacity(admittedCost))
+            || (admittedCost < allowanceEndCost && updateMs < allowanceEndMs));
   }
 
   private void refuseForOverload(Request request, ByteBuf body, String reason) {

@@ -69,6 +69,7 @@ final class ArchiveReads implements ArchiveIndex {
       int stream,
       long offset,
       long minPosition,
+      Block.@Nullable Filter filter,
       Consumer<@Nullable Block> onFound,
       Consumer<IOException> onFailure) {
     if (hints.length == 0) {
@@ -76,7 +77,7 @@ final class ArchiveReads implements ArchiveIndex {
     }
     int hint = hints[stream % HINT_COUNT];
     this.<ArchiveReader.@Nullable FoundBlock>startRead(
-        (reader, manifest) -> reader.findBlock(manifest, stream, offset, minPosition, hint),
+        (reader, manifest) -> reader.findBlock(manifest, stream, offset, minPosition, hint, filter),
         found -> {
           hints[stream % HINT_COUNT] = found == null ? 0 : (int) found.segmentIndex();
           onFound.accept(found == null ? null : found.block());

@@ -66,13 +66,15 @@ public final class ArchiveService implements BrokerComponent {
     client = connection == null ? null : new StoreClient(context, connection, metrics);
     reads = new ArchiveReads(context, state, queues.getIndexStore().getArchivedRows(), client);
     queues.getIndexStore().setArchive(reads);
-    queues.addDeletionListener(
-        topic -> {
-          sizeCutoffsByTopicId.remove(topic.topicId());
-          if (leader != null) {
-            leader.hastenSweep();
-          }
-        });
+    queues
+        .getListeners()
+        .addDeletionListener(
+            topic -> {
+              sizeCutoffsByTopicId.remove(topic.topicId());
+              if (leader != null) {
+                leader.hastenSweep();
+              }
+            });
   }
 
   /** Returns whether uploads free the disk, so that no message may expire for its space. */

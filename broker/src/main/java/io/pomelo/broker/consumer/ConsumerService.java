@@ -71,7 +71,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     ReplicaHealth health = new ReplicaHealth(context);
     streams = new StreamService(context, queueTable, groups, readScheduler, health, backlog);
     fetches = new FetchService(context, queueTable, groups, expiredOffsets, readScheduler, health);
-    queueTable.addListener(this);
+    queueTable.getListeners().addListener(this);
   }
 
   /** See {@link GroupState#checkMembershipAccess}. */

@@ -35,8 +35,11 @@ public final class AncestryMover implements MoveParticipant {
   private byte[] encodePart(List<MovingShard.Queue> movingQueues) {
     ByteBuf part = Unpooled.buffer();
     for (MovingShard.Queue queue : movingQueues) {
-      queues.getAncestry(queue.sourceQueueId()).encode(part.writeInt(queue.targetQueueId()));
-      Wire.writeList(part, queues.listOffsetEpochs(queue.sourceQueueId()));
+      queues
+          .getEpochs()
+          .getAncestry(queue.sourceQueueId())
+          .encode(part.writeInt(queue.targetQueueId()));
+      Wire.writeList(part, queues.getEpochs().listOffsetEpochs(queue.sourceQueueId()));
     }
     return ByteBufUtil.getBytes(part);
   }
@@ -45,10 +48,12 @@ public final class AncestryMover implements MoveParticipant {
   public void importState(MovingShard shard, List<byte[]> parts) {
     ByteBuf source = Unpooled.wrappedBuffer(parts.toArray(byte[][]::new));
     while (source.isReadable()) {
-      queues.importAncestry(
-          source.readInt(),
-          QueueAncestry.decode(source),
-          Wire.readList(source, OffsetEpoch::decode));
+      queues
+          .getEpochs()
+          .importAncestry(
+              source.readInt(),
+              QueueAncestry.decode(source),
+              Wire.readList(source, OffsetEpoch::decode));
     }
   }
 

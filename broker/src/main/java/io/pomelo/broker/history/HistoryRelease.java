@@ -9,18 +9,15 @@ import io.pomelo.broker.queue.GivenUpQueues.GivenUpQueue;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
-import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.history.HistoryId;
 import io.pomelo.protocol.history.ListNeededHistoryRequest;
 import io.pomelo.protocol.history.ListNeededHistoryRequest.NeededHistory;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.storage.index.IndexEntries;
-import io.pomelo.storage.index.IndexPart;
 import io.pomelo.storage.index.PrefixScale;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.index.ReadMode;
@@ -28,12 +25,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -64,17 +61,15 @@ final class HistoryRelease implements BrokerComponent {
   private final BrokerContext context;
   private final QueueTable queues;
   private final QueueIndexStore indexStore;
+  private final BooleanSupplier isShortOfSpace;
   private final Set<Integer> busyGroupIds = new HashSet<>();
   private long nextRoundMs = Long.MIN_VALUE;
 
-  HistoryRelease(BrokerContext context, QueueTable queues) {
+  HistoryRelease(BrokerContext context, QueueTable queues, BooleanSupplier isShortOfSpace) {
+    this.isShortOfSpace = isShortOfSpace;
     this.context = context;
     this.queues = queues;
     indexStore = queues.getIndexStore();
-    context
-        .dispatcher()
-        .registerLeaderHandler(
-            FrameType.LIST_NEEDED_HISTORY, ListNeededHistoryRequest::decode, this::handleList);
     context.dispatcher().registerCommandHandler(CommandType.RELEASE_HISTORY, this::applyReleases);
   }
 
@@ -116,32 +111,13 @@ final class HistoryRelease implements BrokerComponent {
         .sendToLeader(
             groupId,
             FrameType.LIST_NEEDED_HISTORY,
-            new ListNeededHistoryRequest(context.groupId(), queues.getMetadata().getVersion()),
+            new ListNeededHistoryRequest(
+                context.groupId(),
+                queues.getMetadata().getVersion(),
+                // An absent standby must not fill the primary's disks.
+                /* awaitsStandby= */ !isShortOfSpace.getAsBoolean()),
             HistoryClient.TIMEOUT_MS,
             round);
-  }
-
-  private void handleList(Request request, ListNeededHistoryRequest list) {
-    if (queues.getMetadata().getVersion() < list.metadataVersion()) {
-      throw new PomeloException(
-          ErrorCode.METADATA_STALE,
-          "the group has not applied metadata version " + list.metadataVersion());
-    }
-    Map<HistoryId, Long> startOffsetsById = new LinkedHashMap<>();
-    for (int queueId : indexStore.listRemoteQueueIds()) {
-      IndexPart.Remote remote =
-          Objects.requireNonNull(indexStore.getLayout(queueId).findRemotePart());
-      if (remote.source().groupId() == list.sourceGroupId()) {
-        startOffsetsById.merge(remote.source().id(), remote.startOffset(), Math::min);
-      }
-    }
-    request.sendResponse(
-        target ->
-            Wire.writeList(
-                target,
-                startOffsetsById.entrySet().stream()
-                    .map(entry -> new NeededHistory(entry.getKey(), entry.getValue()))
-                    .toList()));
   }
 
   private boolean applyReleases(Command command) {

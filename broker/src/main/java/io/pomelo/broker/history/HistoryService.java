@@ -29,6 +29,7 @@ public final class HistoryService implements BrokerComponent {
   private final QueueIndexStore indexStore;
   private final PageReader reader;
   private final HistoryRelease release;
+  private final NeededHistoryServer neededHistory;
   private final BooleanSupplier isShortOfSpace;
   private final BooleanSupplier isBusy;
   private final BooleanSupplier hasArchive;
@@ -58,7 +59,8 @@ public final class HistoryService implements BrokerComponent {
     this.lowestPendingPosition = lowestPendingPosition;
     indexStore = queues.getIndexStore();
     reader = new PageReader(context, queues);
-    release = new HistoryRelease(context, queues);
+    release = new HistoryRelease(context, queues, isShortOfSpace);
+    neededHistory = new NeededHistoryServer(context, queues);
     new HistoryServer(queues, reader).registerHandlers(context.dispatcher());
     context.dispatcher().registerCommandHandler(CommandType.IMPORT_HISTORY, this::applyImport);
   }
@@ -101,6 +103,7 @@ public final class HistoryService implements BrokerComponent {
       copier.poll();
     }
     release.poll();
+    neededHistory.poll();
     long nowMs = context.clock().getMonotonicMs();
     if (nowMs >= nextDiscardMs) {
       nextDiscardMs = nowMs + DISCARD_INTERVAL_MS;

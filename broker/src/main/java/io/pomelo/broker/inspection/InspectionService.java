@@ -184,10 +184,10 @@ public final class InspectionService implements BrokerComponent {
     long fromMs = Math.max(count.fromMs(), count.cursor().major());
     List<TimerCount> counts = timers.countTimers(fromMs, count.toMs(), MAX_TIMER_COUNTS);
     if (count.isExact()
-        && !counts.isEmpty()
-        && (counts.getFirst().startMs() < fromMs
-            || counts.getLast().endMs() > count.toMs()
-            || timers.mayCountMovedTimers())) {
+        && (timers.mayCountMovedTimers()
+            || (!counts.isEmpty()
+                && (counts.getFirst().startMs() < fromMs
+                    || counts.getLast().endMs() > count.toMs())))) {
       admitRequest();
       pendingCounts.add(
           new PendingCount(

@@ -35,6 +35,8 @@ public final class LoadService implements BrokerComponent {
   private static final int HOT_KEY_COUNT = 10;
   private static final int MAX_STORED_SHARES = 1024;
 
+  private record Window(List<Sample> samples, long durationMs) {}
+
   private record KeyId(int queueId, long keyHash) {}
 
   /** The samples of one key. */
@@ -72,7 +74,7 @@ public final class LoadService implements BrokerComponent {
     this.diskUsage = diskUsage;
     lastAdjustmentMs = context.clock().getMonotonicMs();
     ownerChangeMs = context.clock().getWallTimeMs();
-    queues.addUpdateListener(this::detectOwnerChange);
+    queues.getListeners().addUpdateListener(this::detectOwnerChange);
     context
         .dispatcher()
         .registerLeaderHandler(
@@ -100,21 +102,35 @@ public final class LoadService implements BrokerComponent {
     epochsByShardId = epochs;
   }
 
-  private void handleDescribe(Request request, DescribeLoadRequest query) {
+  /** Returns the messages per second of the topics with recent samples, by topic name. */
+  public Map<String, Double> computeTopicRates() {
+    Window window = selectWindow(DescribeLoadRequest.MAX_SAMPLE_COUNT);
+    return sumSamples(window.samples(), DescribeLoadRequest.ALL_TOPICS).stream()
+        .collect(
+            Collectors.groupingBy(
+                total -> total.topic.name(),
+                Collectors.summingDouble(
+                    total -> total.messageCount * 1000.0 / window.durationMs())));
+  }
+
+  private Window selectWindow(int maxSampleCount) {
     long nowMs = context.clock().getWallTimeMs();
     long startMs = Math.max(ownerChangeMs, nowMs - MAX_WINDOW_MS);
+    List<Sample> samples = queues.getSampler().listSamples(startMs, maxSampleCount);
+    long firstMs = samples.size() == maxSampleCount ? samples.getLast().timestampMs() : startMs;
+    return new Window(samples, Math.max(1, nowMs - firstMs));
+  }
+
+  private void handleDescribe(Request request, DescribeLoadRequest query) {
     int maxCount = Math.clamp(query.maxSampleCount(), 1, DescribeLoadRequest.MAX_SAMPLE_COUNT);
-    List<Sample> samples = queues.getSampler().listSamples(startMs, maxCount);
-    long windowMs =
-        Math.max(
-            1, nowMs - (samples.size() == maxCount ? samples.getLast().timestampMs() : startMs));
-    List<KeyTotal> totals = sumSamples(samples, query.topicId());
+    Window window = selectWindow(maxCount);
+    List<KeyTotal> totals = sumSamples(window.samples(), query.topicId());
     Runnable response =
         () ->
             request.sendResponse(
                 new GroupLoad(
-                    windowMs,
-                    samples.size(),
+                    window.durationMs(),
+                    window.samples().size(),
                     diskUsage.getRetainedBytes(),
                     diskUsage.getGroupCapacityBytes(),
                     totals.stream().map(this::describeKey).toList(),
@@ -135,7 +151,8 @@ public final class LoadService implements BrokerComponent {
   private List<KeyTotal> sumSamples(List<Sample> samples, int topicId) {
     Map<KeyId, KeyTotal> totals = new LinkedHashMap<>();
     for (Sample sample : samples) {
-      int queueId = queues.resolveQueue(sample.queueId(), sample.position(), sample.keyHash());
+      int queueId =
+          queues.getResolver().resolveQueue(sample.queueId(), sample.position(), sample.keyHash());
       TopicMetadata topic = queueId == QueueTable.NO_QUEUE ? null : queues.findTopic(queueId);
       if (topic != null
           && (topicId == DescribeLoadRequest.ALL_TOPICS || topicId == topic.topicId())) {

@@ -181,13 +181,13 @@ final class MessageLookup {
       deliverAtMs = MessageRecord.getDeliverAtMs(header, 0);
       isImported = MessageRecord.hasFlag(header, 0, MessageRecord.FLAG_IMPORTED);
       header.release();
-      int queueId = queues.resolveQueue(namedQueueId, position, keyHash);
+      int queueId = queues.getResolver().resolveQueue(namedQueueId, position, keyHash);
       TopicMetadata topic = queues.findTopic(queueId);
       if (isPlausible && topic != null) {
         int timerQueueId =
             deliverAtMs == MessageRecord.NOT_DELAYED
                 ? queueId
-                : queues.resolveTimerQueue(namedQueueId, position, keyHash);
+                : queues.getResolver().resolveTimerQueue(namedQueueId, position, keyHash);
         if (timerQueueId == queueId) {
           sendQueue(topic, queueId);
         } else {

@@ -216,10 +216,12 @@ final class ResultPage {
   private int findQueue(SearchCandidate candidate, ByteBuf records, int index) {
     return candidate.state() == MessageState.VISIBLE
         ? find.queueId()
-        : queues.resolveQueue(
-            MessageRecord.getQueueId(records, index),
-            candidate.position(),
-            MessageRecord.getKeyHash(records, index));
+        : queues
+            .getResolver()
+            .resolveQueue(
+                MessageRecord.getQueueId(records, index),
+                candidate.position(),
+                MessageRecord.getKeyHash(records, index));
   }
 
   private FoundMessage describeMessage(

@@ -24,8 +24,10 @@ final class SearchLayoutCheck {
     this.ownership = ownership;
     this.groupId = groupId;
     this.queues = queues;
-    splitVersion = queues.hasSplitQueues() ? queues.getMetadata().getVersion() : 0;
-    queues.addNarrowingListener(_ -> splitVersion = queues.getMetadata().getVersion());
+    splitVersion = queues.getResolver().hasSplitQueues() ? queues.getMetadata().getVersion() : 0;
+    queues
+        .getListeners()
+        .addNarrowingListener(_ -> splitVersion = queues.getMetadata().getVersion());
   }
 
   /**

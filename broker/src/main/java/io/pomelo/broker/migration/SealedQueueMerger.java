@@ -71,7 +71,7 @@ final class SealedQueueMerger {
     registerCommand(
         CommandType.FINISH_MERGE, body -> finishMerge(body.readLong(), body.readBoolean()));
     registerCommand(CommandType.CANCEL_MERGE, body -> cancelMerge(body.readLong()));
-    queues.addUpdateListener(this::cancelOutdatedMerge);
+    queues.getListeners().addUpdateListener(this::cancelOutdatedMerge);
   }
 
   @Nullable RunningMerge getRunningMerge() {

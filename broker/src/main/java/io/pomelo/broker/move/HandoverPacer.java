@@ -9,7 +9,7 @@ final class HandoverPacer {
   private static final long MAX_HANDOVER_MS = 2000;
 
   /** The pause after a handover is a millisecond for this many of its queues. */
-  private static final int QUEUES_PER_PAUSE_MS = 5;
+  private static final int QUEUES_PER_PAUSE_MS = 2;
 
   private static final long NO_MOVE = 0;
 

@@ -78,8 +78,10 @@ public final class MoveService implements BrokerComponent {
     registerCommand(CommandType.IMPORT_PAGE, this::applyPage);
     registerCommand(CommandType.LEARN_DECISION, this::applyDecision);
     queues.getMoves().addOwnerChangeListener(this::onOwnerPublished);
-    queues.addNarrowingListener(queueId -> hasLostQueue |= queues.findTopic(queueId) == null);
-    queues.addUpdateListener(this::onMetadataChanged);
+    queues
+        .getListeners()
+        .addNarrowingListener(queueId -> hasLostQueue |= queues.findTopic(queueId) == null);
+    queues.getListeners().addUpdateListener(this::onMetadataChanged);
     broker
         .recordIds()
         .addRestoreListener(

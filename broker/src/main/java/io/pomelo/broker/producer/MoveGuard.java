@@ -88,16 +88,19 @@ final class MoveGuard {
 
   /** Returns whether a record that is being applied at {@code position} is of the frozen shard. */
   boolean isFrozen(RecordHeader header, long position) {
-    return freeze.isFrozen(queues.resolveQueue(header.getQueueId(), position, header.getKeyHash()));
+    return freeze.isFrozen(
+        queues.getResolver().resolveQueue(header.getQueueId(), position, header.getKeyHash()));
   }
 
   /** Returns 0 for a record that stays. */
   private long findMoveId(ByteBuf records, int index, long position) {
     int queueId =
-        queues.resolveQueue(
-            MessageRecord.getQueueId(records, index),
-            position,
-            MessageRecord.getKeyHash(records, index));
+        queues
+            .getResolver()
+            .resolveQueue(
+                MessageRecord.getQueueId(records, index),
+                position,
+                MessageRecord.getKeyHash(records, index));
     List<ShardMove> moves = listMoves();
     for (int i = 0; i < moves.size(); i++) {
       ShardMove move = moves.get(i);

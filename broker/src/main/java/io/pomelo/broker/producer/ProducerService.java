@@ -109,6 +109,7 @@ public final class ProducerService implements BrokerComponent {
     this.backlog = backlog;
     metrics = new SendMetrics(context.clock());
     moveGuard = new MoveGuard(context.groupId(), queues, context.dispatcher().getFreeze());
+    queues.getMoves().addActivationListener(this::recordActivation);
     router =
         new RecordRouter(
             context.recordIds(),
@@ -155,6 +156,12 @@ public final class ProducerService implements BrokerComponent {
                     command,
                     SendAttempt.sliceBatch(command.body()),
                     SendAttempt.readTrailer(command.body())));
+  }
+
+  private void recordActivation() {
+    if (scheduler != null) {
+      scheduler.recordActivation();
+    }
   }
 
   @Override

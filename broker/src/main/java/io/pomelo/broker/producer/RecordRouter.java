@@ -227,6 +227,7 @@ final class RecordRouter {
     if (!history.isOvertaken(attempt, timestampMs)) {
       return null;
     }
+    history.addOvertakenAttempt(attempt);
     return attempt.isTracked() ? ATTEMPT_OVERTAKEN : ATTEMPT_EXPIRED;
   }
 
@@ -254,7 +255,7 @@ final class RecordRouter {
     if (markedQueueId != queueId) {
       return PERMISSION_DENIED;
     }
-    if (queues.hasKeyMoved(queueId, keyHash)) {
+    if (queues.getResolver().hasKeyMoved(queueId, keyHash)) {
       return refuseMovedRecord(queueId, keyHash);
     }
     if (moveGuard.hasFrozenShard() && mayChangeFrozenShard(position)) {
@@ -289,7 +290,7 @@ final class RecordRouter {
   /** The children of a split share their FIFOs, and a queue selector can put a key into several. */
   private boolean mayChangeFrozenShard(long position) {
     return moveGuard.isFrozen(header, position)
-        || (queues.isSplit(header.getQueueId(), position)
+        || (queues.getResolver().isSplit(header.getQueueId(), position)
             && transactions.getKeyBacklog(header) > 0);
   }
 

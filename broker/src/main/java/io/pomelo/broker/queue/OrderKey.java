@@ -16,11 +16,11 @@ public final class OrderKey {
 
   /** Returns the order key of a record of the command that is being applied. */
   public static long ofRecord(QueueTable queues, int queueId, long keyHash) {
-    return of(queues.getRootQueueId(queueId), keyHash);
+    return of(queues.getResolver().getRootQueueId(queueId), keyHash);
   }
 
   /** Returns the order key of an accepted record, which is constant while the record is held. */
   public static long ofStoredRecord(QueueTable queues, int queueId, long position, long keyHash) {
-    return of(queues.getRootQueueId(queueId, position, keyHash), keyHash);
+    return of(queues.getResolver().getRootQueueId(queueId, position, keyHash), keyHash);
   }
 }

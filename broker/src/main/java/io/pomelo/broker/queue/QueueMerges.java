@@ -121,7 +121,7 @@ public final class QueueMerges {
             startOffset,
             beginPosition,
             beginTimestampMs);
-    queues.adoptMergedPrefix(targetId);
+    queues.getInstaller().adoptMergedPrefix(targetId);
   }
 
   /** Keeps the log from {@code lowestRecordPosition} for the new prefixes. */
@@ -138,7 +138,7 @@ public final class QueueMerges {
   /** Empties a redirected queue, all of whose records then belong to its targets. */
   public void completeMerge(QueueMetadata source) {
     putRedirection(source, Objects.requireNonNull(findRedirection(source.queueId())).toComplete());
-    queues.expireMergedQueue(source.queueId());
+    queues.getInstaller().expireMergedQueue(source.queueId());
   }
 
   /** Discards what is still staged for {@code targetIds}, and lets messages expire again. */

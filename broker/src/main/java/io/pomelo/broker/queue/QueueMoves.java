@@ -45,6 +45,7 @@ public final class QueueMoves {
   private final HiddenQueues hiddenQueues;
   private final GivenUpQueues givenUpQueues;
   private final List<Consumer<ShardMove>> ownerChangeListeners = new ArrayList<>();
+  private final List<Runnable> activationListeners = new ArrayList<>();
 
   QueueMoves(
       BrokerContext context, Checkpoint checkpoint, QueueTable queues, QueueIndexStore indexStore) {
@@ -70,6 +71,14 @@ public final class QueueMoves {
    */
   public void applyDecision(ShardMove move) {
     queues.applyMove(move.moveId());
+    if (move.targetGroupId() == context.groupId()) {
+      activationListeners.forEach(Runnable::run);
+    }
+  }
+
+  /** Adds a listener that runs during apply, once this group has taken a shard's queues over. */
+  public void addActivationListener(Runnable listener) {
+    activationListeners.add(listener);
   }
 
   public GivenUpQueues getGivenUpQueues() {
@@ -229,7 +238,7 @@ public final class QueueMoves {
     long position = context.dispatcher().getCommandPosition();
     if (hidden != null) {
       removeHiddenQueue(queueId);
-      queues.openRow(queueId, topic, hidden.openedPosition());
+      queues.getInstaller().openRow(queueId, topic, hidden.openedPosition());
       long timestampMs = context.dispatcher().getCommandTimestampMs();
       PrefixScale prefix = indexStore.getEditor().finishImport(queueId, position, timestampMs);
       if (prefix != null) {
@@ -243,11 +252,11 @@ public final class QueueMoves {
       queues.getSeals().releaseRow(QueueIds.getRow(queueId));
       indexStore.getEditor().reopenQueue(queueId, indexStore.getLayout(givenUp.layoutId()));
       givenUpQueues.removeQueue(givenUp.id());
-      queues.openRow(queueId, topic, position);
+      queues.getInstaller().openRow(queueId, topic, position);
     } else {
       return false;
     }
-    queues.adoptLayout(queueId);
+    queues.getInstaller().adoptLayout(queueId);
     return true;
   }
 

@@ -8,13 +8,10 @@ import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.core.MemoryAccounting;
-import io.pomelo.broker.core.RecordIds;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
-import io.pomelo.protocol.consumer.OffsetEpoch;
-import io.pomelo.protocol.consumer.QueueAncestry;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.memory.MemoryUse;
@@ -25,28 +22,16 @@ import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.MetadataUpdateCache;
 import io.pomelo.protocol.metadata.QueueIds;
-import io.pomelo.protocol.metadata.QueueMetadata;
-import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.index.ArchivedRows;
-import io.pomelo.storage.index.IndexEditor;
-import io.pomelo.storage.index.PrefixScale;
 import io.pomelo.storage.index.QueueIndexStore;
-import io.pomelo.storage.index.QueueLayout;
 import io.pomelo.storage.queue.QueueStoreContext;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,27 +74,14 @@ public final class QueueTable implements BrokerComponent {
   private final TimeSearch timeSearch;
   private final PrefixCutoffs prefixCutoffs;
   private final MessageCounter counter;
-  private final List<IntConsumer> narrowingListeners = new ArrayList<>();
-  private final List<QueueListener> listeners = new ArrayList<>();
-  private final List<Consumer<TopicMetadata>> deletionListeners = new ArrayList<>();
-  private final List<Runnable> updateListeners = new ArrayList<>();
-  private final List<Runnable> rangeRemovalListeners = new ArrayList<>();
-  private final Int2ObjectHashMap<TopicMetadata> topicsById = new Int2ObjectHashMap<>();
+  private final QueueEpochs epochs;
+  private final QueueResolver resolver;
+  private final QueueInstaller installer;
+  private final QueueListeners listeners = new QueueListeners();
+  private final QueueRows rows = new QueueRows();
   private ClusterMetadata metadata = ClusterMetadata.EMPTY;
 
-  // Indexed by row; see QueueIds.
-  private @Nullable TopicMetadata[] topics = new TopicMetadata[0];
-  private long[] expiredPositions = new long[0];
-  private long[] visibleEndPositions = new long[0];
-
-  /** The position of the command that opened the queue; 0 before format version 2. */
-  private long[] openedPositions = new long[0];
-
-  private long[] publishedBytes = new long[0];
-  private int rowLimit;
-  private long totalPublishedBytes;
   private long accountedLayoutBytes;
-  private long totalDeletedBytes;
   private long nextDiscardMs = Long.MIN_VALUE;
   private long capturedMetadataVersion;
   private long lowestRecordPosition = Long.MAX_VALUE;
@@ -142,8 +114,25 @@ public final class QueueTable implements BrokerComponent {
     counter = new MessageCounter(context.clock(), this, indexStore);
     offsetEpochs = new OffsetEpochTable(checkpoint);
     ancestries = new QueueAncestries(checkpoint);
-    context.recordIds().addRestoreListener(this::beginOffsetEpoch);
+    epochs = new QueueEpochs(context, dispatcher, this, rows, indexStore, offsetEpochs, ancestries);
+    context.recordIds().addRestoreListener(epochs::beginOffsetEpoch);
     seals = new QueueSeals(indexStore);
+    resolver = new QueueResolver(dispatcher, this, lineages, relocations);
+    installer =
+        new QueueInstaller(
+            context,
+            dispatcher,
+            this,
+            rows,
+            indexStore,
+            seals,
+            moves,
+            merges,
+            lineages,
+            epochs,
+            offsetEpochs,
+            ancestries,
+            listeners);
     exclusion = new GroupExclusion(context, checkpoint, this::getMetadata);
     confirmation = new MetadataConfirmation(context, checkpoint, this::getMetadata);
     context
@@ -156,7 +145,7 @@ public final class QueueTable implements BrokerComponent {
         .registerRecount(
             MemoryUse.METADATA,
             () ->
-                metadata.streamTopics().mapToLong(QueueTable::computeMetadataBytes).sum()
+                metadata.streamTopics().mapToLong(QueueInstaller::computeMetadataBytes).sum()
                     + metadata.getSubscriptions().getMemoryBytes()
                     + computeLayoutBytes());
     ByteBuf section = checkpoint.getSection(SECTION);
@@ -169,49 +158,6 @@ public final class QueueTable implements BrokerComponent {
     dispatcher.registerCommandHandler(CommandType.UPDATE_METADATA, this::applyMetadataUpdate);
     dispatcher.registerRequestHandler(
         FrameType.GET_METADATA, GetMetadataRequest::decode, this::handleGetMetadata);
-  }
-
-  private void beginOffsetEpoch(long firstRecordId) {
-    if (context.log().getFormatVersion() >= FormatVersion.V3) {
-      long[] endOffsets = new long[rowLimit];
-      streamQueueIds().forEach(id -> endOffsets[QueueIds.getRow(id)] = indexStore.getEndOffset(id));
-      offsetEpochs.recordRestore(
-          firstRecordId, dispatcher.getCommandPosition(), endOffsets, ancestries.findHighestBase());
-    }
-  }
-
-  boolean hasRecordedRestore() {
-    return offsetEpochs.hasRestore();
-  }
-
-  /** Begins an epoch in which no earlier offset is known to be valid. */
-  void recordPastRestore(long clockId) {
-    streamQueueIds().forEach(id -> offsetEpochs.recordEndOffset(indexStore.getEndOffset(id)));
-    offsetEpochs.recordRestore(
-        clockId, dispatcher.getCommandPosition(), new long[rowLimit], ancestries.findHighestBase());
-  }
-
-  /** Returns the epochs of an existing queue, oldest first. */
-  public List<OffsetEpoch> listOffsetEpochs(int queueId) {
-    int row = QueueIds.getRow(queueId);
-    QueueAncestries.Entry entry = ancestries.getEntry(queueId);
-    return entry.epochs().isEmpty()
-        ? offsetEpochs.listEpochs(
-            Objects.requireNonNull(topics[row]).name(), row, openedPositions[row])
-        : offsetEpochs.continueEpochs(entry.epochs(), entry.position(), row);
-  }
-
-  public QueueAncestry getAncestry(int queueId) {
-    return ancestries.getEntry(queueId).ancestry();
-  }
-
-  /** Gives a queue that a move has just activated its ancestry and epochs from the source. */
-  public void importAncestry(int queueId, QueueAncestry ancestry, List<OffsetEpoch> epochs) {
-    if (findTopic(queueId) != null) {
-      ancestries.putEntry(
-          queueId, new QueueAncestries.Entry(ancestry, epochs, dispatcher.getCommandPosition()));
-      accountLayouts();
-    }
   }
 
   /** A command without a body excludes the group. */
@@ -227,7 +173,7 @@ public final class QueueTable implements BrokerComponent {
     }
     installMetadata(
         next, context.log().getFormatVersion() < FormatVersion.V2 ? 0 : command.position());
-    updateListeners.forEach(Runnable::run);
+    listeners.notifyMetadataUpdated();
     if (update.version() == metadata.getVersion()) {
       exclusion.applyExclusion(false);
       if (update.baseVersion() == update.version()
@@ -251,33 +197,6 @@ public final class QueueTable implements BrokerComponent {
     }
     request.sendResponse(
         metadataUpdates.getUpdateFor(request.connection().getPrincipal(), metadata, query));
-  }
-
-  public void addListener(QueueListener listener) {
-    listeners.add(listener);
-  }
-
-  /** Adds a listener that runs during the apply of each metadata update, after its installation. */
-  public void addUpdateListener(Runnable listener) {
-    updateListeners.add(listener);
-  }
-
-  /** Adds a listener that runs before a metadata update removes a range of a surviving topic. */
-  public void addRangeRemovalListener(Runnable listener) {
-    rangeRemovalListeners.add(listener);
-  }
-
-  /**
-   * Adds a listener for each queue that a split narrows, a merge renumbers or a move removes, while
-   * its topic survives.
-   */
-  public void addNarrowingListener(IntConsumer listener) {
-    narrowingListeners.add(listener);
-  }
-
-  /** Adds a listener for topic deletions only, which costs nothing per message. */
-  public void addDeletionListener(Consumer<TopicMetadata> listener) {
-    deletionListeners.add(listener);
   }
 
   /** See {@link ClusterMetadata#isOfUnknownGeneration}; false below format version 3. */
@@ -312,6 +231,22 @@ public final class QueueTable implements BrokerComponent {
    */
   public MemoryAccounting getMemory() {
     return context.memory();
+  }
+
+  public QueueListeners getListeners() {
+    return listeners;
+  }
+
+  public QueueResolver getResolver() {
+    return resolver;
+  }
+
+  public QueueEpochs getEpochs() {
+    return epochs;
+  }
+
+  QueueInstaller getInstaller() {
+    return installer;
   }
 
   public LoadSampler getSampler() {
@@ -382,7 +317,7 @@ public final class QueueTable implements BrokerComponent {
    */
   public void extendHandover(int namedQueueId, long position, long keyHash) {
     int queueId =
-        seals.hasSealedQueues() ? resolveQueue(namedQueueId, position, keyHash) : NO_QUEUE;
+        seals.hasSealedQueues() ? resolver.resolveQueue(namedQueueId, position, keyHash) : NO_QUEUE;
     if (queueId != NO_QUEUE && seals.isSealed(queueId)) {
       seals.setHandoverOffset(queueId, indexStore.getEndOffset(queueId));
     }
@@ -395,7 +330,7 @@ public final class QueueTable implements BrokerComponent {
 
   /** Returns a number above the {@linkplain QueueIds row} of every existing queue. */
   public int getRowLimit() {
-    return rowLimit;
+    return rows.getRowLimit();
   }
 
   /** Returns the id of the queue that {@code row} belongs to, which may be deleted. */
@@ -405,7 +340,9 @@ public final class QueueTable implements BrokerComponent {
 
   /** Returns the ids of the existing queues, by row. */
   public IntStream streamQueueIds() {
-    return IntStream.range(0, rowLimit).filter(row -> topics[row] != null).map(this::getQueueId);
+    return IntStream.range(0, rows.getRowLimit())
+        .filter(row -> rows.findTopic(row) != null)
+        .map(this::getQueueId);
   }
 
   /**
@@ -425,7 +362,7 @@ public final class QueueTable implements BrokerComponent {
   /** Returns the topic of {@code queueId}, or null if the queue was deleted or never existed. */
   public @Nullable TopicMetadata findTopic(int queueId) {
     int row = QueueIds.getRow(queueId);
-    return row < rowLimit && indexStore.ownsRow(queueId) ? topics[row] : null;
+    return row < rows.getRowLimit() && indexStore.ownsRow(queueId) ? rows.findTopic(row) : null;
   }
 
   /**
@@ -443,56 +380,7 @@ public final class QueueTable implements BrokerComponent {
     if (topic == null) {
       return moves.findHiddenTopic(queueId, queuePosition);
     }
-    return queuePosition < openedPositions[QueueIds.getRow(queueId)] ? null : topic;
-  }
-
-  /**
-   * Returns the queue, which may be hidden, that owns the record at {@code position} now, or {@link
-   * #NO_QUEUE}. {@code keyHash} must be whole if {@link #isSplit}.
-   */
-  public int resolveQueue(int namedQueueId, long position, long keyHash) {
-    return resolveQueue(namedQueueId, position, keyHash, /* isTimer= */ false);
-  }
-
-  /** Like {@link #resolveQueue}, for a timer that fires. It follows an unfinished merge too. */
-  public int resolveTimerQueue(int namedQueueId, long position, long keyHash) {
-    return resolveQueue(namedQueueId, position, keyHash, /* isTimer= */ true);
-  }
-
-  private int resolveQueue(int namedQueueId, long position, long keyHash, boolean isTimer) {
-    QueueLineages.Member member =
-        lineages.findMember(namedQueueId, relocations.getQueuePosition(position));
-    if (member != null) {
-      QueueLineages.Member owner = member.findOwner(keyHash);
-      if (owner == null) {
-        return NO_QUEUE;
-      }
-      Redirection redirection = owner.getRedirection();
-      return redirection != null && (isTimer || redirection.isComplete())
-          ? resolveQueue(redirection.findTargetId(keyHash), redirection.position(), keyHash)
-          : owner.getQueueId();
-    }
-    // A record of the current command cannot precede its queue, which saves a cache miss.
-    return (position >= dispatcher.getCommandPosition() && findTopic(namedQueueId) != null)
-            || findTopic(namedQueueId, position) != null
-        ? namedQueueId
-        : NO_QUEUE;
-  }
-
-  /** Returns whether the owner of the record at {@code position} depends on its key. */
-  public boolean isSplit(int namedQueueId, long position) {
-    return lineages.findMember(namedQueueId, relocations.getQueuePosition(position)) != null;
-  }
-
-  /** Returns whether any queue of this group is the result of a split here. */
-  public boolean hasSplitQueues() {
-    return !lineages.isEmpty();
-  }
-
-  /** Returns whether an existing queue has given a key to a child that has left this group. */
-  public boolean hasKeyMoved(int queueId, long keyHash) {
-    QueueLineages.Member member = lineages.findMember(queueId, dispatcher.getCommandPosition());
-    return member != null && member.findOwner(keyHash) == null;
+    return queuePosition < rows.getOpenedPosition(queueId) ? null : topic;
   }
 
   /**
@@ -504,43 +392,12 @@ public final class QueueTable implements BrokerComponent {
     accountLayouts();
   }
 
-  /** Returns the first queue of the lineage of a record that is being applied. */
-  int getRootQueueId(int queueId) {
-    QueueLineages.Member member = lineages.findLastMember(queueId);
-    // A refused record may name a queue that has left, with a key that has stayed.
-    return member != null && findTopic(queueId) == null
-        ? member.getRootQueueId()
-        : getRootQueueId(queueId, dispatcher.getCommandPosition());
-  }
-
-  int getRootQueueId(int queueId, long position) {
-    QueueLineages.Member member =
-        lineages.findMember(queueId, relocations.getQueuePosition(position));
-    return member == null ? queueId : member.getRootQueueId();
-  }
-
-  /**
-   * As the other overload, for a held record, which takes the lineage that its key is merged into.
-   */
-  int getRootQueueId(int queueId, long position, long keyHash) {
-    QueueLineages.Member member =
-        lineages.findMember(queueId, relocations.getQueuePosition(position));
-    if (member == null) {
-      return queueId;
-    }
-    QueueLineages.Member owner = member.findOwner(keyHash);
-    Redirection redirection = owner == null ? null : owner.getRedirection();
-    return redirection == null
-        ? member.getRootQueueId()
-        : getRootQueueId(redirection.findTargetId(keyHash), redirection.position());
-  }
-
   long getOpenedPosition(int queueId) {
-    return getElement(openedPositions, queueId, 0);
+    return rows.getOpenedPosition(queueId);
   }
 
   public @Nullable TopicMetadata findTopicById(int topicId) {
-    return topicsById.get(topicId);
+    return installer.findTopicById(topicId);
   }
 
   /** Returns false while a command that publishes messages must wait for index writes. */
@@ -557,37 +414,39 @@ public final class QueueTable implements BrokerComponent {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       int row = QueueIds.getRow(queueIds[i]);
-      if (row < rowLimit) {
-        sum += visibleEndPositions[row] + publishedBytes[row];
+      if (row < rows.getRowLimit()) {
+        sum += rows.prefetchRow(row);
         sum += indexStore.getEndOffset(queueIds[i]);
       }
     }
-    for (int i = 0; i < listeners.size(); i++) {
-      sum += listeners.get(i).prefetchQueues(queueIds, count);
-    }
+    sum += listeners.prefetchQueues(queueIds, count);
     for (int i = 0; i < count; i++) {
-      int row = QueueIds.getRow(queueIds[i]);
-      TopicMetadata topic = row < rowLimit ? topics[row] : null;
+      TopicMetadata topic = rows.findTopic(QueueIds.getRow(queueIds[i]));
       sum += topic == null ? 0 : topic.layoutVersion();
     }
     return sum;
   }
 
   /**
-   * Appends a message, during apply, to the queue that {@link #resolveQueue} returns. If there is
-   * none, the message is dropped.
+   * Appends a message, during apply, to the queue that {@link QueueResolver#resolveQueue} returns.
+   * If there is none, the message is dropped.
    */
   public void publishMessage(
       int namedQueueId, long position, int size, int checksum, int tagHash, long keyHash) {
     appendMessage(
-        resolveQueue(namedQueueId, position, keyHash), position, size, checksum, tagHash, keyHash);
+        resolver.resolveQueue(namedQueueId, position, keyHash),
+        position,
+        size,
+        checksum,
+        tagHash,
+        keyHash);
   }
 
-  /** Like {@link #publishMessage}, with {@link #resolveTimerQueue}. */
+  /** Like {@link #publishMessage}, with {@link QueueResolver#resolveTimerQueue}. */
   public void publishTimer(
       int namedQueueId, long position, int size, int checksum, int tagHash, long keyHash) {
     appendMessage(
-        resolveTimerQueue(namedQueueId, position, keyHash),
+        resolver.resolveTimerQueue(namedQueueId, position, keyHash),
         position,
         size,
         checksum,
@@ -607,10 +466,7 @@ public final class QueueTable implements BrokerComponent {
     long visiblePosition = dispatcher.getCommandPosition();
     long offset =
         indexStore.append(queueId, position, size, checksum, tagHash, keyHash, visiblePosition);
-    int row = QueueIds.getRow(queueId);
-    visibleEndPositions[row] = visiblePosition + 1;
-    publishedBytes[row] += size;
-    totalPublishedBytes += size;
+    rows.recordMessage(queueId, visiblePosition, size);
     if (sampler.countMessage()) {
       sampler.addSample(
           dispatcher.getCommandTimestampMs(), queueId, keyHash, position, size, checksum);
@@ -618,49 +474,47 @@ public final class QueueTable implements BrokerComponent {
     timeline.addMessage(visiblePosition, position, dispatcher.getCommandTimestampMs());
     lowestRecordPosition = Math.min(lowestRecordPosition, position);
     lowestUnarchivedPosition = Math.min(lowestUnarchivedPosition, position);
-    for (int i = 0; i < listeners.size(); i++) {
-      listeners.get(i).onMessagePublished(queueId, offset, position, size, checksum, tagHash);
-    }
+    listeners.notifyMessagePublished(queueId, offset, position, size, checksum, tagHash);
   }
 
   /** Returns the visible position below which the messages of {@code queueId} have expired. */
   public long getExpiredPosition(int queueId) {
-    return getElement(expiredPositions, queueId, Long.MAX_VALUE);
+    return rows.getExpiredPosition(queueId);
   }
 
   /** Returns the visible position of the newest message of a queue that has retained messages. */
   public long getLastVisiblePosition(int queueId) {
-    return getElement(visibleEndPositions, queueId, 0) - 1;
+    return rows.getVisibleEndPosition(queueId) - 1;
   }
 
   /** Returns a local counter of the queue's record bytes. Only its differences have a meaning. */
   public long getPublishedBytes(int queueId) {
-    return getElement(publishedBytes, queueId, 0);
+    return rows.getPublishedBytes(queueId);
   }
 
   /** Like {@link #getPublishedBytes}, for all queues together. */
   public long getTotalPublishedBytes() {
-    return totalPublishedBytes;
+    return rows.getTotalPublishedBytes();
   }
 
   /** Returns the part of {@link #getTotalPublishedBytes} whose queues were deleted. */
   public long getTotalDeletedBytes() {
-    return totalDeletedBytes;
+    return rows.getTotalDeletedBytes();
   }
 
   public boolean hasRetainedMessages(int queueId) {
-    return getElement(visibleEndPositions, queueId, 0) > getExpiredPosition(queueId)
+    return rows.getVisibleEndPosition(queueId) > getExpiredPosition(queueId)
         && indexStore.ownsRow(queueId);
   }
 
   /** Raises the expired position of each queue to {@code positions[row]}, during apply. */
   public void expireMessages(long[] positions) {
-    for (int row = 0; row < Math.min(positions.length, rowLimit); row++) {
-      TopicMetadata topic = topics[row];
+    for (int row = 0; row < Math.min(positions.length, rows.getRowLimit()); row++) {
+      TopicMetadata topic = rows.findTopic(row);
       if (topic != null
-          && positions[row] > expiredPositions[row]
+          && positions[row] > rows.getRowExpiredPosition(row)
           && !merges.isCopying(topic.topicId())) {
-        expiredPositions[row] = positions[row];
+        rows.setExpiredPosition(row, positions[row]);
         indexStore.discardBefore(getQueueId(row), positions[row]);
       }
     }
@@ -721,7 +575,9 @@ public final class QueueTable implements BrokerComponent {
       nextDiscardMs = nowMs + DISCARD_INTERVAL_MS;
       indexStore.limitDiscards(
           Math.clamp(
-              rowLimit / DISCARD_STEPS_PER_PASS, MIN_DISCARDS_PER_STEP, MAX_DISCARDS_PER_STEP));
+              rows.getRowLimit() / DISCARD_STEPS_PER_PASS,
+              MIN_DISCARDS_PER_STEP,
+              MAX_DISCARDS_PER_STEP));
       prefixCutoffs.poll();
     }
     indexStore.poll();
@@ -748,51 +604,20 @@ public final class QueueTable implements BrokerComponent {
     Encodable timelineCopy = timeline.takeSnapshot();
     ByteBuf encodedSeals = Unpooled.buffer();
     seals.encode(encodedSeals);
-    @Nullable TopicMetadata[] topicsCopy = Arrays.copyOf(topics, rowLimit);
-    long[] visibleEndsCopy = Arrays.copyOf(visibleEndPositions, rowLimit);
-    long[] expiredCopy = Arrays.copyOf(expiredPositions, rowLimit);
-    long[] openedCopy = Arrays.copyOf(openedPositions, rowLimit);
+    Encodable rowsCopy = rows.takeSnapshot();
     return target -> {
       metadataCopy.encode(target);
       timelineCopy.encode(target);
       target.writeBytes(encodedSeals);
-      for (int row = 0; row < topicsCopy.length; row++) {
-        if (topicsCopy[row] != null) {
-          target.writeLong(visibleEndsCopy[row]).writeLong(expiredCopy[row]);
-        }
-      }
-      encodeRuns(target, openedCopy);
+      rowsCopy.encode(target);
     };
-  }
-
-  /** Writes the runs of equal values other than 0, so nothing at format version 1. */
-  private static void encodeRuns(ByteBuf target, long[] values) {
-    int start = 0;
-    for (int end = 1; end <= values.length; end++) {
-      if (end == values.length || values[end] != values[start]) {
-        if (values[start] != 0) {
-          target.writeInt(start).writeInt(end).writeLong(values[start]);
-        }
-        start = end;
-      }
-    }
   }
 
   private void restoreState(ByteBuf source) {
     installMetadata(ClusterMetadata.decode(source), 0);
     timeline.restore(source);
     seals.restore(source);
-    long[] positions = new long[rowLimit];
-    for (int row = 0; row < rowLimit; row++) {
-      if (topics[row] != null) {
-        visibleEndPositions[row] = source.readLong();
-        positions[row] = source.readLong();
-      }
-    }
-    while (source.isReadable()) {
-      Arrays.fill(openedPositions, source.readInt(), source.readInt(), source.readLong());
-    }
-    expireMessages(positions);
+    expireMessages(rows.restore(source));
   }
 
   private void installMetadata(ClusterMetadata next, long openedPosition) {
@@ -809,136 +634,14 @@ public final class QueueTable implements BrokerComponent {
     if (capturedMetadataVersion == previous.getVersion() && changes.changesOnlySubscriptions()) {
       capturedMetadataVersion = next.getVersion();
     }
-    if (changes.isFullImage() || !changes.tombstones().isEmpty()) {
-      for (TopicMetadata topic : previous.listTopics()) {
-        TopicMetadata current = next.findTopic(topic.name());
-        if (current == null || current.topicId() != topic.topicId()) {
-          deleteQueues(topic);
-        }
-      }
-      offsetEpochs.evictDeletedNames(next);
-    }
-    List<TopicMetadata> changedTopics = next.listTopicsChangedSince(previous);
-    // The same update may give a removed queue's row to another topic.
-    moves.discardObsoleteQueues();
-    changedTopics.forEach(this::deleteRemovedRanges);
-    if (context.log().getFormatVersion() >= FormatVersion.V4) {
-      List<Runnable> openings = new ArrayList<>();
-      changedTopics.forEach(topic -> splitAndHandOver(topic, openings));
-      openings.forEach(Runnable::run);
-    }
-    changedTopics.forEach(topic -> installTopic(topic, openedPosition));
-    if (context.log().getFormatVersion() >= FormatVersion.V3) {
-      seals.cancelOrphanedInheritances(previous.getTopology(), next.getTopology());
-    }
-    moves.openHiddenQueues();
-    releaseUnusedRows();
+    installer.installQueueChanges(previous, next, changes, openedPosition);
     onHistoryChanged();
   }
 
   /** Applies the decision of a pending move, which the controller publishes later. */
   void applyMove(long moveId) {
     installMetadata(metadata.applyMove(moveId), dispatcher.getCommandPosition());
-    updateListeners.forEach(Runnable::run);
-  }
-
-  /** Adds the opening of each child to {@code openings}, since its row may still be taken. */
-  private void splitAndHandOver(TopicMetadata topic, List<Runnable> openings) {
-    TopicMetadata previous = topicsById.get(topic.topicId());
-    if (previous == null || previous.listAllRanges().equals(topic.listAllRanges())) {
-      return;
-    }
-    LayoutDifference difference =
-        LayoutDifference.compute(previous, topic, context.groupId(), moves::isHidden);
-    long position = dispatcher.getCommandPosition();
-    Stream.concat(
-            difference.splits().stream().map(QueueSplit::parent), difference.departures().stream())
-        .distinct()
-        .filter(queue -> !queue.isSealed())
-        .forEach(
-            queue ->
-                moves.retainAncestor(
-                    topic, queue, getState(queue), merges.findNamedQueues(queue.queueId())));
-    for (QueueSplit split : difference.splits()) {
-      int parentId = split.parent().queueId();
-      QueueAncestries.Entry childAncestry =
-          ancestries.splitQueue(
-              split, indexStore.getEndOffset(parentId), listOffsetEpochs(parentId), position);
-      QueueLayout inherited =
-          indexStore.getEditor().splitQueue(parentId, getState(split.parent()), split.keptRange());
-      lineages.addSplit(split, getOpenedPosition(parentId), position);
-      narrowingListeners.forEach(listener -> listener.accept(parentId));
-      for (QueueMetadata child : split.children()) {
-        openings.add(
-            () -> {
-              seals.releaseRow(QueueIds.getRow(child.queueId()));
-              indexStore.getEditor().openChild(child.queueId(), inherited, child.hashRange());
-              openRow(child.queueId(), topic, position);
-              ancestries.putEntry(child.queueId(), childAncestry);
-              adoptLayout(child.queueId());
-            });
-      }
-    }
-    for (QueueMetadata queue : difference.departures()) {
-      int queueId = queue.queueId();
-      moves.retainHistory(topic, queue, getState(queue), merges.findNamedQueues(queueId));
-      // A producer that names the queue is then sent to its new owner.
-      seals.sealRow(queueId);
-      deleteQueue(queueId);
-      narrowingListeners.forEach(listener -> listener.accept(queueId));
-    }
-  }
-
-  private IndexEditor.QueueState getState(QueueMetadata queue) {
-    return new IndexEditor.QueueState(
-        queue.hashRange(),
-        getExpiredPosition(queue.queueId()),
-        Math.max(0, getLastVisiblePosition(queue.queueId())));
-  }
-
-  /** Makes a queue visible whose index is open. */
-  void openRow(int queueId, TopicMetadata topic, long openedPosition) {
-    int row = QueueIds.getRow(queueId);
-    if (row >= topics.length) {
-      resizeRows(2 * Integer.highestOneBit(row | 1));
-    }
-    context.memory().addBytes(MemoryUse.QUEUES, MemoryUse.QUEUE_BYTES);
-    // A new queue must not retain the log below its creation.
-    expiredPositions[row] = dispatcher.getCommandPosition();
-    openedPositions[row] = openedPosition;
-    topics[row] = topic;
-    rowLimit = Math.max(rowLimit, row + 1);
-  }
-
-  /** Gives a queue that {@link #openRow} has just opened the messages of its parts. */
-  void adoptLayout(int queueId) {
-    QueueLayout layout = indexStore.getLayout(queueId);
-    if (layout.parts().isEmpty()) {
-      // A restart does the same, and must find the layout unchanged.
-      indexStore.discardBefore(queueId, getExpiredPosition(queueId));
-    } else {
-      expiredPositions[QueueIds.getRow(queueId)] = layout.expiredPosition();
-      visibleEndPositions[QueueIds.getRow(queueId)] = layout.getVisibleEndPosition();
-    }
-  }
-
-  /** Makes the prefix visible that a merge has given to an existing queue. */
-  void adoptMergedPrefix(int queueId) {
-    QueueLayout layout = indexStore.getLayout(queueId);
-    PrefixScale prefix = layout.prefix();
-    int row = QueueIds.getRow(queueId);
-    if (prefix != null) {
-      expiredPositions[row] = prefix.firstPosition();
-      visibleEndPositions[row] = Math.max(visibleEndPositions[row], prefix.getEndPosition());
-    }
-    indexStore.discardBefore(queueId, expiredPositions[row]);
-    narrowingListeners.forEach(listener -> listener.accept(queueId));
-  }
-
-  /** Expires the messages of a queue that a merge has given to others. */
-  void expireMergedQueue(int queueId) {
-    expiredPositions[QueueIds.getRow(queueId)] = dispatcher.getCommandPosition();
-    indexStore.discardBefore(queueId, dispatcher.getCommandPosition());
+    listeners.notifyMetadataUpdated();
   }
 
   /** Follows each change of the layouts or the given-up queues. */
@@ -961,186 +664,10 @@ public final class QueueTable implements BrokerComponent {
             + moves.getGivenUpQueues().getCount());
   }
 
-  private void deleteRemovedRanges(TopicMetadata topic) {
-    TopicMetadata previous = topicsById.get(topic.topicId());
-    List<QueueRange> ranges = topic.listRanges(context.groupId());
-    boolean hasKeptRange = false;
-    for (QueueRange old :
-        previous == null ? List.<QueueRange>of() : previous.listRanges(context.groupId())) {
-      if (!old.isSealed() && context.log().getFormatVersion() >= FormatVersion.V4) {
-        hasKeptRange |= !ranges.isEmpty();
-      } else if (ranges.stream().anyMatch(range -> isSameRange(range, old))) {
-        hasKeptRange = true;
-      } else {
-        // A sealed queue that is split or gathered is left to splitAndHandOver.
-        List<QueueMetadata> removed =
-            old.listQueues().stream()
-                .filter(
-                    queue ->
-                        context.log().getFormatVersion() < FormatVersion.V4
-                            || !topic.hasSealedPartOf(queue))
-                .toList();
-        hasKeptRange |= removed.size() < old.queueCount();
-        deleteSealedQueues(removed);
-      }
-    }
-    if (!hasKeptRange && previous != null && context.log().getFormatVersion() < FormatVersion.V4) {
-      endOffsetEpoch(previous);
-    }
-    if (!hasKeptRange && !ranges.isEmpty()) {
-      seals.beginInheritance(topic, ranges.getFirst());
-    }
-  }
-
-  private void deleteSealedQueues(List<QueueMetadata> removed) {
-    if (!removed.isEmpty()) {
-      rangeRemovalListeners.forEach(Runnable::run);
-    }
-    for (QueueMetadata queue : removed) {
-      // A restored group may skip the versions in which the queue was sealed.
-      if (context.log().getFormatVersion() >= FormatVersion.V3) {
-        seals.sealRow(queue.queueId());
-      }
-      // It may also skip a gather, which has taken the queue's timers and transactions.
-      boolean hasLeft = metadata.getShards().isEnabled() && !merges.keepsAllKeys(queue.queueId());
-      deleteQueue(queue.queueId());
-      if (hasLeft) {
-        narrowingListeners.forEach(listener -> listener.accept(queue.queueId()));
-      }
-    }
-  }
-
-  /** A restored group may skip the versions between a range's removal and the reuse of its id. */
-  private boolean isSameRange(QueueRange range, QueueRange old) {
-    return range.firstQueueId() == old.firstQueueId()
-        && (range.openedVersion() == old.openedVersion()
-            || context.log().getFormatVersion() < FormatVersion.V3);
-  }
-
-  /**
-   * The next queues under the topic's name reuse the numbers of those that were just removed. From
-   * format version 4, those may have been in any group.
-   */
-  private void endOffsetEpoch(TopicMetadata topic) {
-    if (context.log().getFormatVersion() >= FormatVersion.V4) {
-      offsetEpochs.raiseBase(
-          topic.name(), RecordIds.computeClockId(dispatcher.getCommandTimestampMs()));
-    } else if (context.log().getFormatVersion() >= FormatVersion.V3
-        && !topic.listRanges(context.groupId()).isEmpty()) {
-      offsetEpochs.raiseBase(topic.name(), 0);
-    }
-  }
-
-  private void installTopic(TopicMetadata topic, long openedPosition) {
-    TopicMetadata previous = topicsById.put(topic.topicId(), topic);
-    context
-        .memory()
-        .addBytes(MemoryUse.METADATA, computeMetadataBytes(topic) - computeMetadataBytes(previous));
-    // This group may have been added after the deletion, have skipped it, or have forgotten it.
-    if (previous == null
-        && openedPosition > 0
-        && context.log().getFormatVersion() >= FormatVersion.V4
-        && !topic.listRanges(context.groupId()).isEmpty()
-        && metadata.mayHaveDeletedTopic(topic.name())) {
-      endOffsetEpoch(topic);
-    }
-    installQueues(topic, openedPosition);
-    // A decided move changes the ranges before the version.
-    if (previous != null
-        && (previous.layoutVersion() != topic.layoutVersion()
-            || !previous.listAllRanges().equals(topic.listAllRanges()))) {
-      listeners.forEach(listener -> listener.onLayoutChanged(topic));
-    }
-  }
-
-  private void installQueues(TopicMetadata topic, long openedPosition) {
-    for (QueueMetadata queue : topic.listQueues(context.groupId())) {
-      int queueId = queue.queueId();
-      if (findTopic(queueId) == null && !moves.tryResumeQueue(topic, queue)) {
-        if (!indexStore.ownsRow(queueId) || openedPosition > 0) {
-          seals.releaseRow(QueueIds.getRow(queueId));
-          indexStore.openQueue(queueId);
-        }
-        if (findTopic(queueId) == null) {
-          openRow(queueId, topic, openedPosition);
-        }
-      }
-      if (queue.isSealed() && !seals.isSealed(queueId)) {
-        seals.setHandoverOffset(queueId, indexStore.getEndOffset(queueId));
-      }
-      topics[QueueIds.getRow(queueId)] = topic;
-    }
-  }
-
-  private void deleteQueues(TopicMetadata topic) {
-    topicsById.remove(topic.topicId());
-    context.memory().addBytes(MemoryUse.METADATA, -computeMetadataBytes(topic));
-    topic.listQueues(context.groupId()).forEach(queue -> deleteQueue(queue.queueId()));
-    endOffsetEpoch(topic);
-    seals.removeTopic(topic.topicId());
-    moves.getGivenUpQueues().removeTopic(topic.topicId());
-    listeners.forEach(listener -> listener.onTopicDeleted(topic));
-    deletionListeners.forEach(listener -> listener.accept(topic));
-  }
-
-  private void deleteQueue(int queueId) {
-    ancestries.removeQueue(queueId);
-    int row = QueueIds.getRow(queueId);
-    if (findTopic(queueId) != null) {
-      context.memory().addBytes(MemoryUse.QUEUES, -MemoryUse.QUEUE_BYTES);
-      topics[row] = null;
-      visibleEndPositions[row] = 0;
-      openedPositions[row] = 0;
-      totalDeletedBytes += publishedBytes[row];
-      publishedBytes[row] = 0;
-      if (context.log().getFormatVersion() >= FormatVersion.V3) {
-        offsetEpochs.recordEndOffset(indexStore.getEndOffset(queueId));
-      }
-      indexStore.deleteQueue(queueId);
-      lineages.closeQueue(queueId, dispatcher.getCommandPosition());
-      seals.removeQueue(queueId);
-    }
-  }
-
-  /** Shortens the per-queue arrays once deletions have emptied most of them. */
-  private void releaseUnusedRows() {
-    while (rowLimit > 0 && topics[rowLimit - 1] == null) {
-      rowLimit--;
-    }
-    if (rowLimit < topics.length / 4) {
-      resizeRows(rowLimit);
-      indexStore.releaseRows(rowLimit);
-    }
-  }
-
-  private void resizeRows(int capacity) {
-    topics = Arrays.copyOf(topics, capacity);
-    expiredPositions = Arrays.copyOf(expiredPositions, capacity);
-    visibleEndPositions = Arrays.copyOf(visibleEndPositions, capacity);
-    publishedBytes = Arrays.copyOf(publishedBytes, capacity);
-    openedPositions = Arrays.copyOf(openedPositions, capacity);
-  }
-
-  /** A read or scan may outlast its queue, and then the queue's row. */
-  private static long getElement(long[] byRow, int queueId, long releasedValue) {
-    int row = QueueIds.getRow(queueId);
-    return row < byRow.length ? byRow[row] : releasedValue;
-  }
-
-  private static long computeMetadataBytes(@Nullable TopicMetadata topic) {
-    return topic == null
-        ? 0
-        : MemoryUse.computeMetadataBytes(
-            1, (long) topic.queueRanges().size() + topic.sealedRanges().size());
-  }
-
   private void trimTimeline() {
-    long lowestVisiblePosition = moves.getGivenUpQueues().findLowestVisiblePosition();
-    for (int row = 0; row < rowLimit; row++) {
-      if (visibleEndPositions[row] > expiredPositions[row]) {
-        lowestVisiblePosition = Math.min(lowestVisiblePosition, expiredPositions[row]);
-      }
-    }
+    long lowestVisiblePosition =
+        Math.min(
+            moves.getGivenUpQueues().findLowestVisiblePosition(), rows.findLowestVisiblePosition());
     timeline.discardBefore(lowestVisiblePosition);
     findLowestPositions();
   }

@@ -42,15 +42,17 @@ public final class UnrecordedRestore implements BrokerComponent {
     if (context.log().getFormatVersion() >= FormatVersion.V4
         && restoredAtMs > 0
         && context.clock().getWallTimeMs() - restoredAtMs < MAX_AGE_MS
-        && !queues.hasRecordedRestore()) {
+        && !queues.getEpochs().hasRecordedRestore()) {
       context.proposer().proposeCommand(CommandType.RECORD_RESTORE, Encodable.EMPTY);
     }
   }
 
   private boolean applyRecord(Command command) {
-    if (!queues.hasRecordedRestore()) {
-      queues.recordPastRestore(
-          RecordIds.computeClockId(context.dispatcher().getCommandTimestampMs()));
+    if (!queues.getEpochs().hasRecordedRestore()) {
+      queues
+          .getEpochs()
+          .recordPastRestore(
+              RecordIds.computeClockId(context.dispatcher().getCommandTimestampMs()));
     }
     return true;
   }

@@ -22,7 +22,7 @@ public final class SourceQueues {
    * record stays. {@code queueId} is the one that the record was sent to, and may have been split.
    */
   public int findTargetQueueId(int queueId, long position, long keyHash) {
-    int ownerId = queues.resolveQueue(queueId, position, keyHash);
+    int ownerId = queues.getResolver().resolveQueue(queueId, position, keyHash);
     return ownerId == QueueTable.NO_QUEUE ? ownerId : targetIdsBySourceId.get(ownerId);
   }
 
@@ -33,7 +33,7 @@ public final class SourceQueues {
   /** Also returns true if only the timer's record can tell. */
   public boolean mayContainTimer(StoredTimer timer) {
     return (!EntryBatch.hasRoutingHash(timer.checksum(), timer.keyHash())
-            && queues.isSplit(timer.queueId(), timer.position())
+            && queues.getResolver().isSplit(timer.queueId(), timer.position())
             && queues.findTopic(timer.queueId(), timer.position()) != null)
         || containsRecord(timer.queueId(), timer.position(), timer.keyHash());
   }

@@ -205,7 +205,7 @@ final class MovedCancellations {
     private void addHistory(int index, TimerHistory history) {
       StoredTimer timer = history.timer();
       if (EntryBatch.hasRoutingHash(timer.checksum(), timer.keyHash())
-          || !queues.isSplit(timer.queueId(), timer.position())
+          || !queues.getResolver().isSplit(timer.queueId(), timer.position())
           || queues.findTopic(timer.queueId(), timer.position()) == null) {
         addHistory(index, history, timer.keyHash());
         return;
@@ -247,7 +247,7 @@ final class MovedCancellations {
           queues.getMoves().isHidden(timer.queueId())
               || moves.getVoidTimers().isVoid(timer.queueId(), timer.position(), timer.dueMs());
       if (!isCopy
-          && queues.resolveQueue(timer.queueId(), timer.position(), keyHash)
+          && queues.getResolver().resolveQueue(timer.queueId(), timer.position(), keyHash)
               != QueueTable.NO_QUEUE) {
         ownedTimersByIndex.put(index, new Timer(timer.position(), timer.dueMs()));
       } else {

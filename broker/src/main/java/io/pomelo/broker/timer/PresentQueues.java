@@ -12,7 +12,17 @@ record PresentQueues(QueueTable queues) implements TargetFilter {
   @Override
   public boolean test(int queueId, long position, int checksum, long keyHash) {
     return EntryBatch.hasRoutingHash(checksum, keyHash)
-        ? queues.resolveQueue(queueId, position, keyHash) != QueueTable.NO_QUEUE
+        ? queues.getResolver().resolveQueue(queueId, position, keyHash) != QueueTable.NO_QUEUE
         : queues.findTopic(queueId, position) != null;
+  }
+
+  @Override
+  public boolean hasHiddenQueues() {
+    return queues.getMoves().getHiddenCount() > 0;
+  }
+
+  @Override
+  public boolean isHidden(int queueId) {
+    return hasHiddenQueues() && queues.getMoves().isHidden(queueId);
   }
 }

@@ -50,7 +50,11 @@ final class PurgeProposer {
         || (isCensusOfMove && !census.hasCountedAllBuckets());
   }
 
-  void proposeDueCommands(long monotonicMs) {
+  /** While rewriting is paused, only the census that follows a handover runs. */
+  void proposeDueCommands(long monotonicMs, boolean isRewritingPaused) {
+    if (isRewritingPaused && !isCensusOfMoveDue()) {
+      return;
+    }
     if (countedOwnershipVersion != ownership.getVersion()) {
       requireCensus(monotonicMs);
       countedOwnershipVersion = ownership.getVersion();
@@ -68,14 +72,15 @@ final class PurgeProposer {
     }
     long wallTimeMs = context.clock().getWallTimeMs();
     boolean mayPurge = context.log().getFormatVersion() >= FormatVersion.V2;
-    ClearCommand clear = mayPurge ? sweep.advanceSweep(monotonicMs, wallTimeMs) : null;
+    ClearCommand clear =
+        mayPurge && !isRewritingPaused ? sweep.advanceSweep(monotonicMs, wallTimeMs) : null;
     if (clear != null) {
       context.proposer().proposeCommand(CommandType.CLEAR_BUCKETS, clear);
       hasUnappliedStep = true;
       return;
     }
     census.advanceCensus(monotonicMs, wallTimeMs, mayPurge);
-    PurgeStep step = census.takePurgeStep();
+    PurgeStep step = isRewritingPaused ? null : census.takePurgeStep();
     if (step != null) {
       context.proposer().proposeCommand(CommandType.PURGE_TIMERS, step);
       hasUnappliedStep = true;

@@ -48,7 +48,7 @@ final class TimerRoutingHashes {
 
   /** Returns whether {@link #getKeyHash} knows all timers of {@code fire}. */
   boolean tryLoadHashes(FireCommand fire) {
-    if (!queues.hasSplitQueues()) {
+    if (!queues.getResolver().hasSplitQueues()) {
       return true;
     }
     if (isReading || context.clock().getMonotonicMs() < nextReadMs) {
@@ -85,7 +85,8 @@ final class TimerRoutingHashes {
 
   /** Compaction drops the record of a timer whose queues have all left. */
   private boolean needsHash(int queueId, long position) {
-    return queues.isSplit(queueId, position) && queues.findTopic(queueId, position) != null;
+    return queues.getResolver().isSplit(queueId, position)
+        && queues.findTopic(queueId, position) != null;
   }
 
   private void selectTimer(

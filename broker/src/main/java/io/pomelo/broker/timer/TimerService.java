@@ -188,8 +188,8 @@ public final class TimerService implements BrokerComponent {
   }
 
   /**
-   * Returns, on the leader, whether {@link #countTimers} may include timers that another group
-   * counts too, because a move has copied them.
+   * Returns, on the leader, whether {@link #countTimers} may be wrong until the next census,
+   * because a move has copied or removed timers.
    */
   public boolean mayCountMovedTimers() {
     return queueTable.getMoves().getHiddenCount() > 0
@@ -259,8 +259,8 @@ public final class TimerService implements BrokerComponent {
       timerProposer.proposeDueCommands(monotonicMs);
     }
     moves.getCancellations().proposeResolutions();
-    if (purgeProposer != null && !moves.isRewritingPaused(monotonicMs)) {
-      purgeProposer.proposeDueCommands(monotonicMs);
+    if (purgeProposer != null) {
+      purgeProposer.proposeDueCommands(monotonicMs, moves.isRewritingPaused(monotonicMs));
     }
   }
 

@@ -114,7 +114,9 @@ public final class FifoMerger {
   }
 
   private int resolveQueue(int row) {
-    return queues.resolveQueue(
-        messages.getQueueId(row), messages.getPosition(row), messages.getKeyHash(row));
+    return queues
+        .getResolver()
+        .resolveQueue(
+            messages.getQueueId(row), messages.getPosition(row), messages.getKeyHash(row));
   }
 }

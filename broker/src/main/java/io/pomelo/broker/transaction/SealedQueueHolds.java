@@ -67,8 +67,12 @@ public final class SealedQueueHolds {
       int queueId =
           messages.getSize(row) == 0
               ? QueueTable.NO_QUEUE
-              : queues.resolveQueue(
-                  messages.getQueueId(row), messages.getPosition(row), messages.getKeyHash(row));
+              : queues
+                  .getResolver()
+                  .resolveQueue(
+                      messages.getQueueId(row),
+                      messages.getPosition(row),
+                      messages.getKeyHash(row));
       if (queueId != QueueTable.NO_QUEUE && queues.getSeals().isSealed(queueId)) {
         holdsByQueueId
             .computeIfAbsent(queueId, _ -> new ArrayList<>())

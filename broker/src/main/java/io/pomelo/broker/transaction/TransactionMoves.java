@@ -171,10 +171,12 @@ public final class TransactionMoves implements MoveParticipant {
                     streamMessages(transaction)
                         .allMatch(
                             message ->
-                                queues.resolveQueue(
-                                        messages.getQueueId(message),
-                                        messages.getPosition(message),
-                                        messages.getKeyHash(message))
+                                queues
+                                        .getResolver()
+                                        .resolveQueue(
+                                            messages.getQueueId(message),
+                                            messages.getPosition(message),
+                                            messages.getKeyHash(message))
                                     == QueueTable.NO_QUEUE))
             .toArray();
     Arrays.stream(departed).forEach(host::dropTransaction);

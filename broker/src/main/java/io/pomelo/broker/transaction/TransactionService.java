@@ -127,13 +127,15 @@ public final class TransactionService implements BrokerComponent {
             memory,
             new MoveHost());
     movedDecisions = new MovedDecisions(context, searches, this::tryDecide);
-    queues.addDeletionListener(topic -> memory.removeTopic(topic.topicId()));
+    queues.getListeners().addDeletionListener(topic -> memory.removeTopic(topic.topicId()));
 
     HalfMessageRelocator relocator =
         new HalfMessageRelocator(context, queues, transactions, messages);
-    queues.addRangeRemovalListener(relocator::captureTopics);
-    queues.addUpdateListener(relocator::relocateMessages);
-    queues.addUpdateListener(() -> queues.removeClosedLineages(getLowestHeldPosition()));
+    queues.getListeners().addRangeRemovalListener(relocator::captureTopics);
+    queues.getListeners().addUpdateListener(relocator::relocateMessages);
+    queues
+        .getListeners()
+        .addUpdateListener(() -> queues.removeClosedLineages(getLowestHeldPosition()));
 
     Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerRequestHandler(

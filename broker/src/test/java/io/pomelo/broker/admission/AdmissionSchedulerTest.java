@@ -12,6 +12,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.metadata.ShardMove;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.producer.LeaderTime;
 import java.util.ArrayList;
@@ -139,6 +140,25 @@ class AdmissionSchedulerTest {
     fixture.log.setFollowerBacklogDelayMs(0);
     fixture.advanceMs(50);
     assertThat(heavy.takeResults()).hasSize(5).containsOnly(ErrorCode.NONE);
+  }
+
+  @Test
+  void sendsThatHaveWaitedForAHandoverExceedTheWindowsForASecond() {
+    blockHeavyClient();
+
+    fixture
+        .getBroker()
+        .getQueues()
+        .getMoves()
+        .applyDecision(
+            new ShardMove(99, 1, 1, 0, ShardMove.State.COPYING, List.of(), /* isGather= */ false));
+    fixture.advanceMs(10);
+    assertThat(heavy.takeResults()).hasSize(5).containsOnly(ErrorCode.NONE);
+
+    fixture.advanceMs(1000);
+    heavy.startSends(5, "h", LARGE_BYTES);
+    fixture.advanceMs(10);
+    assertThat(heavy.takeResults()).hasSizeLessThan(5);
   }
 
   @Test

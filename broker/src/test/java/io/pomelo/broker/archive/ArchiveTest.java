@@ -15,6 +15,7 @@ import io.pomelo.broker.consumer.TestEntry;
 import io.pomelo.broker.queue.QueueReads;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.history.PinArchiveRequest;
@@ -177,6 +178,22 @@ class ArchiveTest {
 
     fixture.sendMessages(2 * DISK_MESSAGES);
     fixture.assertAllReadableAcrossRestarts();
+  }
+
+  @Test
+  void childOfASplitPassesManyBlocksOfItsSiblingsInOneFetch() {
+    fixture.createTopic();
+    fixture.sendMessages(2 * DISK_MESSAGES);
+    // No key has the routing hash 0.
+    cluster.splitQueues(TOPIC, 1L);
+
+    DeliveryEntries entries = new DeliveryEntries(fixture.fetchOnce(0).body());
+
+    assertThat(entries.readNext()).isTrue();
+    assertThat(entries.isRecord()).isFalse();
+    // Each block of this fixture has one message.
+    assertThat(entries.getEndOffset()).isEqualTo(16);
+    fixture.assertReadableFrom(0);
   }
 
   @ParameterizedTest

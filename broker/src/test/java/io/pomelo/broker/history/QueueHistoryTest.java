@@ -32,6 +32,7 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.record.RecordOrigin;
+import io.pomelo.raft.machine.LocalReplicatedLog;
 import io.pomelo.storage.index.IndexPart;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +112,30 @@ class QueueHistoryTest {
     awaitRelease();
 
     assertAllReadableAcrossRestarts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releaseWaitsForTheOwnersStandbyUnlessTheSourceIsShortOfSpace(boolean isShortOfSpace) {
+    createTopicWithHistory(500);
+    QueueMetadata queue = moveWithoutCopy(getQueue(0), 1);
+    LocalReplicatedLog ownerLog = cluster.getGroup(1).log;
+    ownerLog.setStandbyPosition(ownerLog.getAppliedPosition());
+    setCopyPaused(1, false);
+    cluster.advanceUntil(() -> findRemotePart(queue) == null);
+
+    cluster.advanceMs(10_000);
+
+    assertThat(getQueues(0).getMoves().getGivenUpQueues().listQueues())
+        .singleElement()
+        .satisfies(givenUp -> assertThat(givenUp.releasedOffset()).isZero());
+    if (isShortOfSpace) {
+      cluster.getGroup(0).storage.setUsableDiskBytes(0);
+    } else {
+      ownerLog.setStandbyPosition(ownerLog.getAppliedPosition());
+    }
+    awaitRelease();
+    assertThat(reads.fetchBodies(queue)).isEqualTo(selectBodies(queue));
   }
 
   @Test

@@ -24,6 +24,8 @@ import io.pomelo.protocol.inspection.TimerCount;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metrics.Metric;
+import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.move.MoveDecision;
 import io.pomelo.protocol.move.MovedShard;
 import io.pomelo.protocol.move.OwnerRequest;
@@ -219,6 +221,38 @@ class MoveServiceTest {
     assertThat(countTimers(0) + countTimers(1)).isEqualTo(20_000);
     assertThat(cluster.groups)
         .noneMatch(group -> group.getBroker().getTimers().mayCountMovedTimers());
+  }
+
+  @Test
+  void metricAndEstimatesCountEachTimerOnceDuringAndAfterAMove() {
+    long nowMs = cluster.getWallTimeMs();
+    sendTimers(20_000, number -> nowMs + 600_000 + 50L * number);
+    cluster.isRequestLost = call -> call.type() == FrameType.DECIDE_MOVE;
+    cluster.beginMove(cluster.detachHashesFrom(1L << 31), 1);
+    cluster.runUntil(
+        "the timers are copied", () -> cluster.getBroker(1).getTimers().getPendingCount() > 9000);
+
+    assertThat(List.of(readPendingTimers(0), readPendingTimers(1))).containsExactly(20_000L, 0L);
+    cluster.groups.get(1).restart();
+    cluster.runForMs(100);
+    assertThat(readPendingTimers(1)).as("after a restart").isZero();
+    cluster.isRequestLost = _ -> false;
+    cluster.runUntil("the target is active", () -> readPendingTimers(1) > 0);
+    cluster.runForMs(100);
+    assertThat(readPendingTimers(1)).isBetween(9000L, 11_000L);
+    assertThat(readPendingTimers(0) + readPendingTimers(1)).isEqualTo(20_000);
+  }
+
+  /** Returns the metric, which must equal the sum of the estimates that the console shows. */
+  private long readPendingTimers(int groupId) {
+    List<MetricSample> samples = new ArrayList<>();
+    cluster.getBroker(groupId).collectMetrics(samples);
+    long timerCount =
+        cluster.getBroker(groupId).getTimers().countTimers(0, Long.MAX_VALUE, 1000).stream()
+            .mapToLong(TimerCount::count)
+            .sum();
+    assertThat(samples).contains(MetricSample.ofCount(Metric.PENDING_TIMERS, timerCount));
+    return timerCount;
   }
 
   @Test

@@ -202,7 +202,7 @@ class QueueSplitTest {
 
     assertThat(fixture.readBodies("refunds")).isEmpty();
     assertThat(fixture.getBroker().getTransactions().getUsedBytes()).isZero();
-    assertThat(fixture.getBroker().getQueues().hasSplitQueues()).isFalse();
+    assertThat(fixture.getBroker().getQueues().getResolver().hasSplitQueues()).isFalse();
     assertThat(getIndexStore().countLayoutElements()).isZero();
   }
 

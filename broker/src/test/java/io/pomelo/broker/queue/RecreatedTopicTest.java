@@ -82,6 +82,6 @@ class RecreatedTopicTest {
   private static long readBase(BrokerFixture fixture, String name) {
     int queueId =
         fixture.getBroker().getMetadata().getTopic(name).listQueues().getFirst().queueId();
-    return fixture.getBroker().getQueues().listOffsetEpochs(queueId).getLast().base();
+    return fixture.getBroker().getQueues().getEpochs().listOffsetEpochs(queueId).getLast().base();
   }
 }

@@ -187,23 +187,52 @@ class BlockedRebuildTest {
   @Test
   void chunksThatTakeLongerThanTheRetryIntervalAreNotRequestedEverMoreOften() {
     RepairFixture fixture = new RepairFixture(new ScrubOptions(1, 3_600_000));
-    SimulatedGroup<Broker> group = fixture.group;
+    delayChunks(fixture.group, 1200);
+
+    fixture.brokers.awaitRecovery(replaceFollower(fixture.brokers));
+  }
+
+  /** The leader is short of space, so it keeps neither a checkpoint nor its log for long. */
+  @Test
+  void slowSnapshotOfAStateThatFillsMostOfTheBudgetIsInstalledUnderLoad() {
+    BrokerGroup brokers = new BrokerGroup();
+    SimulatedGroup<Broker> group = brokers.group;
+    TopicMetadata orders =
+        brokers.createTopic(
+            "orders", TopicConfig.DEFAULT.withBacklogQuota(Long.MAX_VALUE, BacklogPolicy.REFUSE));
+    List<String> bodies = Collections.nCopies(85, "x".repeat(60_000));
+    for (String body : bodies) {
+      brokers.producer.send(TestMessage.of(orders, "a", body));
+      brokers.sendTraffic(0.01);
+    }
+    brokers.sendTraffic(0.3);
+    delayChunks(group, 25);
+
+    SimulatedNode<Broker> follower = replaceFollower(brokers);
+    long deadlineMs = group.getTimeMs() + 30_000;
+    while (!group.awaitLeader().getStatus().membership().voters().contains(follower.getVoter())) {
+      assertThat(group.getTimeMs()).as("time of the rebuild").isLessThan(deadlineMs);
+      brokers.sendTraffic(0.01);
+    }
+
+    brokers.assertBodies(orders, bodies);
+  }
+
+  /** Lets each chunk occupy the leader's disk for {@code delayMs}. */
+  private static void delayChunks(SimulatedGroup<Broker> group, long delayMs) {
     SimulatedNode<Broker> leader = group.awaitLeader();
     AtomicLong busyUntilMs = new AtomicLong();
-    // Each chunk occupies the sender's disk for 1.2 s.
     group
         .getNetwork()
         .setFilter(
             (_, _, message) -> {
               if (message instanceof SnapshotMessage.Chunk) {
-                busyUntilMs.set(Math.max(busyUntilMs.get(), group.getTimeMs()) + 1200);
+                busyUntilMs.set(Math.max(busyUntilMs.get(), group.getTimeMs()) + delayMs);
               }
               return true;
             });
     group.setStepListener(
         () -> leader.getExecutors().coldRead.setPaused(group.getTimeMs() < busyUntilMs.get()));
-
-    fixture.brokers.awaitRecovery(replaceFollower(fixture.brokers));
   }
 
   @Test

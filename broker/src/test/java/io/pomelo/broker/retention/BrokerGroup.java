@@ -172,8 +172,8 @@ public final class BrokerGroup implements BrokerEndpoint {
         "node " + node.getNodeId() + " has caught up",
         60_000,
         () ->
-            node.getReplica().hasRecentLeaderContact()
-                && node.getReplica().getApplyLagBytes() == 0
+            node.getReplica().getLog().hasRecentLeaderContact()
+                && node.getReplica().getLog().getApplyLagBytes() == 0
                 && node.getStatus().membership().voters().contains(node.getVoter()));
   }
 

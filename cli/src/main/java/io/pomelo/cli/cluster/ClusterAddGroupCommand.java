@@ -141,7 +141,7 @@ final class ClusterAddGroupCommand implements Callable<Integer> {
     ClusterDirectory directory = new ClusterDirectory(cluster.requireDirectoryOrNodes());
     List<NodeConfig> nodes = beginAddition();
     if (nodes.isEmpty()) {
-      nodes = ClusterExtension.writeGroups(directory, hosts, count);
+      nodes = ClusterExtension.writeGroups(directory, hosts, count, cluster::checkFinalized);
     }
     printConfiguredNodes("add-group", directory, nodes, output);
   }

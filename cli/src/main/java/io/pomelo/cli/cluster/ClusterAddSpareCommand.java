@@ -120,7 +120,10 @@ final class ClusterAddSpareCommand implements Callable<Integer> {
         "add-spare",
         directory,
         ClusterExtension.writeSpares(
-            directory, hosts, Objects.requireNonNullElse(spareCount, hosts.size())),
+            directory,
+            hosts,
+            Objects.requireNonNullElse(spareCount, hosts.size()),
+            cluster::checkFinalized),
         output);
   }
 }

@@ -26,7 +26,8 @@ final class ClusterBootstrapCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterBootstrap.Result result =
-        ClusterBootstrap.bootstrapCluster(cluster.createConnector(), cluster.listAddresses());
+        ClusterBootstrap.bootstrapCluster(
+            cluster.createConnector(), cluster.listFirstRegionAddresses());
     BootstrapPlan plan = result.plan();
     output.printObject(
         new Summary(

@@ -12,6 +12,7 @@ import io.pomelo.server.layout.ClusterSecurity;
 import io.pomelo.server.layout.ClusterShape;
 import io.pomelo.server.layout.HostsFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -123,22 +124,23 @@ final class ClusterInitCommand implements Callable<Integer> {
                 commonSettings, dataRoot == null ? null : dataRoot.toAbsolutePath()));
     if (!insecure) {
       ClusterSecurity security = new ClusterSecurity(cluster);
+      boolean hadAdminFile = Files.exists(security.getAdminFile());
       security.secureNodes(false);
-      output
-          .getErr()
-          .println(
-              "Wrote "
-                  + security.getAdminFile()
-                  + ". Give each host only its own node-ID directories.");
+      if (!hadAdminFile) {
+        output.getErr().print("Wrote " + security.getAdminFile() + ". ");
+      }
+      output.getErr().println("Give each host only its own node-ID directories.");
     }
     output.printRows(
         "nodes", cluster.readConfigs().stream().map(node -> new NodeRow(cluster, node)).toList());
+    ClusterDirectory firstRegion = cluster.getFirstRegion();
     output
         .getErr()
-        .println(
-            "Run 'pomelo server --config CONFIG_FILE' on each host, then 'pomelo cluster bootstrap --directory "
-                + directory
-                + "' once.");
+        .printf(
+            "Run 'pomelo server --config CONFIG_FILE' on each host, then 'pomelo cluster %s' once.%n",
+            firstRegion.equals(cluster)
+                ? "bootstrap --directory " + directory
+                : "standby add --directory " + firstRegion.path());
     ProxyOption.printInstructions(cluster, output.getErr());
     return ExitCode.OK;
   }

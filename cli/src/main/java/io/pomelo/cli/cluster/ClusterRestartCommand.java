@@ -2,6 +2,7 @@ package io.pomelo.cli.cluster;
 
 import io.pomelo.cli.common.ForceOption;
 import io.pomelo.cli.common.OutputOption;
+import io.pomelo.client.PomeloClient;
 import io.pomelo.server.admin.RestartPlan.Batch;
 import io.pomelo.server.admin.RollingRestart;
 import io.pomelo.server.cluster.LocalCluster;
@@ -52,8 +53,13 @@ final class ClusterRestartCommand implements Callable<Integer> {
           .allMatch(nodeId -> isLocal(local, nodeId))) {
         force.requireConfirmation("The nodes will exit. Does a supervisor start each one again?");
       }
-      restart.restartBatches(
-          batches, nodeIds -> restartNodes(restart, local, nodeIds), this::printProgress);
+      try (PomeloClient client = cluster.openClient()) {
+        restart.restartBatches(
+            client.newAdminClient(),
+            batches,
+            nodeIds -> restartNodes(restart, local, nodeIds),
+            this::printProgress);
+      }
     }
     output.printRows("batches", batches);
     return ExitCode.OK;

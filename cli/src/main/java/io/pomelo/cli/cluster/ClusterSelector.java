@@ -7,6 +7,7 @@ import io.pomelo.client.PomeloClient;
 import io.pomelo.protocol.region.Region;
 import io.pomelo.server.admin.NodeConnector;
 import io.pomelo.server.admin.StandbyAdmin;
+import io.pomelo.server.admin.UpgradeFinalization;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.layout.ClusterDirectory;
 import io.pomelo.server.layout.ClusterSecurity;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -59,6 +61,14 @@ final class ClusterSelector {
     return new ClusterDirectory(path.get()).listClientAddresses();
   }
 
+  /** Like {@link #listAddresses}, without the nodes of a directory's standby region. */
+  List<HostPort> listFirstRegionAddresses() throws IOException {
+    Optional<Path> path = findDirectory();
+    return path.isEmpty()
+        ? parseServers()
+        : new ClusterDirectory(path.get()).getFirstRegion().listRegionAddresses();
+  }
+
   StandbyAdmin createStandbyAdmin() throws IOException {
     return new StandbyAdmin(createConnector(), listAddresses());
   }
@@ -82,9 +92,20 @@ final class ClusterSelector {
     }
   }
 
+  void checkFinalized(String feature) throws IOException {
+    UpgradeFinalization.checkFinalized(createConnector(), listAddresses(), feature);
+  }
+
   PomeloClient openClient() throws IOException {
+    return openClient(List.of());
+  }
+
+  PomeloClient openClient(List<String> extraServers) throws IOException {
     return PomeloClient.builder()
-        .servers(listAddresses().stream().map(HostPort::toString).toArray(String[]::new))
+        .servers(
+            Stream.concat(extraServers.stream(), listAddresses().stream().map(HostPort::toString))
+                .distinct()
+                .toArray(String[]::new))
         .credentials(findCredentials())
         .build();
   }

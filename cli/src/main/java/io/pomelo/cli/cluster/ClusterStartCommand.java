@@ -130,7 +130,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     }
     output
         .getErr()
-        .println("Starting " + cluster.getNodeCount() + " nodes in " + directory + "...");
+        .println("Starting " + cluster.listNodeIds().size() + " nodes in " + directory + "...");
     LocalRegions regions = new LocalRegions(directory, /* detached= */ true);
     regions.startNodes();
     if (hasStandby && !regions.createAdmin().fetchView().plan().hasStandby()) {

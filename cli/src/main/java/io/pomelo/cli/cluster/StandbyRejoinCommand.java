@@ -3,8 +3,11 @@ package io.pomelo.cli.cluster;
 import io.pomelo.cli.common.ForceOption;
 import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.server.admin.RegionRejoin;
+import io.pomelo.server.admin.StandbyAdmin;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -24,8 +27,14 @@ final class StandbyRejoinCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (PomeloClient client = cluster.openClient();
-        RegionRejoin rejoin = RegionRejoin.prepareRejoin(cluster.createStandbyAdmin(), client)) {
+    StandbyAdmin standby = cluster.createStandbyAdmin();
+    // --server may name only fenced nodes, which refuse clients.
+    List<String> primaryServers =
+        standby.fetchView().plan().getPrimary().nodes().stream()
+            .map(NodeDescriptor::clientAddress)
+            .toList();
+    try (PomeloClient client = cluster.openClient(primaryServers);
+        RegionRejoin rejoin = RegionRejoin.prepareRejoin(standby, client)) {
       if (adoption.isDryRun()) {
         output.printRows("transactions", rejoin.listTransactions());
         return ExitCode.OK;

@@ -89,7 +89,7 @@ public final class DeadLetterCommand {
         if (count > 0) {
           force.requireConfirmation(
               switch (resolution) {
-                case REDELIVER ->
+                case REDELIVER, REDELIVER_UNORDERED ->
                     "Redeliver %d dead letters to '%s'?".formatted(count, consumerGroup);
                 case REPUBLISH, REPUBLISH_UNVERIFIED ->
                     "Send %d dead letters to their topics again, for every consumer group?"
@@ -222,6 +222,11 @@ public final class DeadLetterCommand {
               description =
                   "With --republish on a secured cluster: trust the content of a dead letter whose original has expired. The group's consumers can forge it.")
           boolean isUnverified,
+      @Option(
+              names = "--unordered",
+              description =
+                  "Use the group's retry topic if a message cannot pass through its key's queue. It may then overlap a call of its key.")
+          boolean isUnordered,
       @Mixin ForceOption force,
       @Mixin ClientOptions clientOptions,
       @Mixin OutputOption output)
@@ -229,10 +234,14 @@ public final class DeadLetterCommand {
     if (isUnverified && !republishes) {
       throw options.newUsageException("--unverified needs --republish");
     }
+    if (isUnordered && republishes) {
+      throw options.newUsageException("--unordered excludes --republish");
+    }
+    Resolution redelivery = isUnordered ? Resolution.REDELIVER_UNORDERED : Resolution.REDELIVER;
     Resolution republication =
         isUnverified ? Resolution.REPUBLISH_UNVERIFIED : Resolution.REPUBLISH;
     options.resolveDeadLetters(
-        republishes ? republication : Resolution.REDELIVER, force, clientOptions, output);
+        republishes ? republication : redelivery, force, clientOptions, output);
   }
 
   @Command(name = "discard", description = "Mark dead letters as resolved without delivering them.")

@@ -208,6 +208,8 @@ class BackupRestoreTest {
           .assertError(1, file + " is missing");
       Files.write(file, content);
     }
+    runCommand("cluster", "verify-backup", "--from", backups.resolve("misspelled"))
+        .assertError(1, "misspelled holds no backup");
     assertThat(target).doesNotExist();
   }
 

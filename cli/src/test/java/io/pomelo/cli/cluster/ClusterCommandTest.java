@@ -117,6 +117,10 @@ class ClusterCommandTest {
             .parseJson();
     assertThat(nodes.at("/nodes/2/address").asString()).isEqualTo("127.0.0.3:" + basePort);
     runClusterCommand("init", "--hosts", hostsFile).assertError(1, "already holds a cluster");
+    // A bootstrap omits the nodes of a standby region.
+    CommandResult.runClusterCommand(
+            directory.resolve("standby"), "init", "--hosts", hostsFile, "--base-port", basePort + 4)
+        .parseJson();
 
     List<Throwable> failures = new CopyOnWriteArrayList<>();
     List<NodeConfig> configs = new ClusterDirectory(directory).readConfigs();
@@ -144,6 +148,11 @@ class ClusterCommandTest {
         .content()
         .contains("security-directory: security");
     assertThat(securedDirectory.resolve("node-2/security/node.pem")).exists();
+    CommandResult standby =
+        CommandResult.runClusterCommand(
+            securedDirectory.resolve("standby"), "init", "--hosts", hostsFile, "--base-port=8400");
+    standby.parseJson();
+    assertThat(standby.errorOutput()).doesNotContain("Wrote");
 
     String configFile =
         runClusterCommand("init", "--hosts", hostsFile, "--insecure")

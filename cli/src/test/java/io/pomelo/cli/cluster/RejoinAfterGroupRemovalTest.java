@@ -21,11 +21,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** The new primary removes a broker group while the old primary's copy of it is fenced. */
+/**
+ * A broker group is removed before the failover, or while the old primary's copy of it is fenced.
+ */
 class RejoinAfterGroupRemovalTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int TIMER_COUNT = 16;
@@ -41,8 +44,10 @@ class RejoinAfterGroupRemovalTest {
     LocalCluster.stopCluster(getClusterDirectory());
   }
 
-  @Test
-  void rejoinSendsNoShippedTimerThatTheNewPrimaryHasCancelled() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rejoinSendsNoShippedTimerThatTheNewPrimaryHasCancelled(boolean removesBeforeFailover)
+      throws Exception {
     LocalCluster first =
         LocalCluster.builder(getClusterDirectory())
             .groupCount(2)
@@ -50,6 +55,10 @@ class RejoinAfterGroupRemovalTest {
             .diskBudget(256L << 20)
             .start();
     List<String> handles = scheduleTimers(first);
+    if (removesBeforeFailover) {
+      runClusterCommand(getClusterDirectory(), "remove-group", 1, "--force").parseJson();
+      first = LocalCluster.open(getClusterDirectory());
+    }
     LocalRegions regions = new LocalRegions(getClusterDirectory(), /* detached= */ false);
     regions.addStandby(
         FreePorts.findBasePort(6 * ClusterLayout.PORTS_PER_NODE)
@@ -67,8 +76,10 @@ class RejoinAfterGroupRemovalTest {
         Producer producer = client.newProducer()) {
       assertThat(handles.stream().map(producer::cancelTimer)).containsOnly(CancelResult.CANCELLED);
     }
-    runClusterCommand(getClusterDirectory().resolve("standby"), "remove-group", 1, "--force")
-        .parseJson();
+    if (!removesBeforeFailover) {
+      runClusterCommand(getClusterDirectory().resolve("standby"), "remove-group", 1, "--force")
+          .parseJson();
+    }
     first.restartNodes(first.listNodeIds());
 
     JsonNode result =

@@ -170,6 +170,12 @@ class StandbyCommandTest {
       regions.startNodes();
       runStandby("switchover").assertError(1, "is fenced");
       runStandby("rejoin", "--force").assertError(1, openId + " needs exactly one of");
+      String fencedServers = regions.openFirstRegion().getServers();
+      assertThat(
+              CommandResult.runOnServers(fencedServers, "cluster standby rejoin --dry-run")
+                  .parseJson()
+                  .toString())
+          .contains(openId);
 
       JsonNode result =
           runStandby(

@@ -189,9 +189,10 @@ public final class ConnectionPool {
     scheduleIdleCheck();
   }
 
-  /** Only a cluster with spares moves a node to another group, and it has format version 4. */
+  /** Spares and shards each imply format version 4, from which a node can change its group. */
   private void identifyGroup(NodeMetadata node, NodeConnection connection) {
-    if (!metadata.get().getTopology().listSpareNodes().isEmpty()) {
+    if (metadata.get().getShards().isEnabled()
+        || !metadata.get().getTopology().listSpareNodes().isEmpty()) {
       connection.sendOneWay(FrameType.IDENTIFY_GROUP, target -> target.writeInt(node.groupId()));
     }
   }

@@ -41,8 +41,11 @@ final class LeaderSearch {
   /** After this long without a leader, the group may turn out to have moved or been removed. */
   private static final long METADATA_REFRESH_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Replaces that while a replica is a standby, whose group is moving to another region. */
-  private static final long SWITCHOVER_REFRESH_NANOS = Duration.ofMillis(200).toNanos();
+  /**
+   * Replaces that while a replica is a standby, whose group is moving to another region, and for
+   * the first refresh if all replicas are down, as after a removal.
+   */
+  private static final long EARLY_REFRESH_NANOS = Duration.ofMillis(200).toNanos();
 
   /** A longer time between two rounds begins a new search. */
   private static final long MAX_ROUND_GAP_NANOS = Duration.ofSeconds(1).toNanos();
@@ -77,6 +80,7 @@ final class LeaderSearch {
   private long highestLeaderTerm;
   private long lastRoundNanos;
   private long lastRefreshNanos;
+  private boolean hasRefreshed;
   private @Nullable RequestException authenticationFailure;
   private @Nullable RequestException outageFailure;
 
@@ -141,9 +145,11 @@ final class LeaderSearch {
     long allowanceNanos = lagAllowanceNanos.getAsLong();
     if (nowNanos - lastRoundNanos > MAX_ROUND_GAP_NANOS) {
       lastRefreshNanos = nowNanos;
+      hasRefreshed = false;
       replicas.values().forEach(replica -> replica.silentSinceNanos = nowNanos);
     } else if (nowNanos - lastRefreshNanos >= getRefreshIntervalNanos() + allowanceNanos) {
       lastRefreshNanos = nowNanos;
+      hasRefreshed = true;
       metadataCache.requestRefresh();
     }
     lastRoundNanos = nowNanos;
@@ -162,7 +168,9 @@ final class LeaderSearch {
   }
 
   private long getRefreshIntervalNanos() {
-    return hasStandbyReplica() ? SWITCHOVER_REFRESH_NANOS : METADATA_REFRESH_NANOS;
+    boolean mayBeRemoved =
+        !hasRefreshed && replicas.values().stream().allMatch(replica -> replica.failure != null);
+    return mayBeRemoved || hasStandbyReplica() ? EARLY_REFRESH_NANOS : METADATA_REFRESH_NANOS;
   }
 
   private boolean hasStandbyReplica() {

@@ -100,9 +100,12 @@ public final class ConsumerFactory {
 
   private CompletableFuture<List<SubscribedTopic>> loadApplicationTopics(ConsumerOptions options) {
     // A copy cached before this call may describe a topic that has been deleted and created again.
+    // A node refreshes its copy at a subscription's first poll and every second, and would
+    // otherwise
+    // wait twice for an unreachable controller.
     long cachedVersion = cluster.getMetadataCache().getMetadata().getVersion();
     Map<String, MessageSelector> selectorsByTopic = options.selectorsByTopic();
-    return loadTopics(options, selectorsByTopic.keySet(), cachedVersion + 1)
+    return loadTopics(options, selectorsByTopic.keySet(), isInNode ? 0 : cachedVersion + 1)
         .thenApply(
             metadata ->
                 selectorsByTopic.entrySet().stream()

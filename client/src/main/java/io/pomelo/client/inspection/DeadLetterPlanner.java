@@ -130,7 +130,8 @@ final class DeadLetterPlanner {
               .map(location -> new Transfer(location, null, null))
               .toList());
     }
-    if (resolution != Resolution.REDELIVER && !cluster.getRuntime().isSecured()) {
+    boolean allowsOverlap = resolution == Resolution.REDELIVER_UNORDERED;
+    if (resolution != Resolution.REDELIVER && !allowsOverlap && !cluster.getRuntime().isSecured()) {
       return CompletableFuture.completedFuture(
           planCopies(deadLetters, DeadLetters::createRepublishedCopy));
     }
@@ -148,35 +149,74 @@ final class DeadLetterPlanner {
               }
               return readsRetryTopic(subscriptions)
                   ? checkAddressees(toDeadLetters(deadLetters))
-                      .thenCompose(addressees -> preferCopies(deadLetters, addressees))
-                  : planOriginals(deadLetters, this::replaceOriginals);
+                      .thenCompose(
+                          addressees -> preferCopies(deadLetters, addressees, allowsOverlap))
+                  : planOriginals(
+                      deadLetters,
+                      (refused, refusal) -> replaceOriginals(refused, refusal, allowsOverlap));
             });
   }
 
   /** A copy in the retry topic could run beside a call of its key, which an original cannot. */
   private CompletableFuture<List<Transfer>> preferCopies(
-      List<LocatedMessage> deadLetters, List<Addressee> addressees) {
+      List<LocatedMessage> deadLetters, List<Addressee> addressees, boolean allowsOverlap) {
     List<LocatedMessage> copied = new ArrayList<>();
     List<LocatedMessage> others = new ArrayList<>();
     for (LocatedMessage message : deadLetters) {
       DeadLetter deadLetter = message.toDeadLetter();
       boolean needsOriginal =
-          addressees.stream()
-              .anyMatch(
-                  addressee ->
-                      addressee.topic().name().equals(deadLetter.topic())
-                          && DeadLetters.needsOriginal(deadLetter, addressee.state()));
+          DeadLetters.isNative(deadLetter) && mayOverlapKey(deadLetter, addressees);
       (needsOriginal ? others : copied).add(message);
+    }
+    if (!allowsOverlap) {
+      checkNoOverlap(copied, addressees, null);
     }
     return planOriginals(
             others,
-            (refused, refusal) ->
-                CompletableFuture.completedFuture(planRedeliveredCopies(refused, addressees)))
+            (refused, refusal) -> {
+              if (!allowsOverlap) {
+                checkNoOverlap(refused, addressees, refusal);
+              }
+              return CompletableFuture.completedFuture(planRedeliveredCopies(refused, addressees));
+            })
         .thenApply(
             originals ->
                 Stream.concat(
                         originals.stream(), planRedeliveredCopies(copied, addressees).stream())
                     .toList());
+  }
+
+  /** Returns whether the letter's copy would pass through the retry topic, beside its key. */
+  private boolean mayOverlapKey(DeadLetter deadLetter, List<Addressee> addressees) {
+    return DeadLetters.hasKey(deadLetter)
+        && view.getMetadata().findTopic(deadLetter.topic()) != null
+        && addressees.stream()
+            .noneMatch(
+                addressee ->
+                    addressee.topic().name().equals(deadLetter.topic())
+                        && addressee.state() == AddresseeState.NO_SUBSCRIPTION)
+        && findAddressableTopic(deadLetter, addressees).isEmpty();
+  }
+
+  /** {@code refusal} is why the originals cannot be delivered, if they have been checked. */
+  private void checkNoOverlap(
+      List<LocatedMessage> deadLetters, List<Addressee> addressees, @Nullable Throwable refusal) {
+    for (DeadLetter deadLetter : toDeadLetters(deadLetters)) {
+      if (mayOverlapKey(deadLetter, addressees)) {
+        PomeloException cause =
+            refusal != null && LeaderRequests.unwrapFailure(refusal) instanceof PomeloException e
+                ? e
+                : new PomeloException(
+                    ErrorCode.SUBSCRIPTION_CONFLICT,
+                    "the queue of its key cannot take a copy of dead letter "
+                        + deadLetter.copy().messageId());
+        throw new PomeloException(
+            cause.getErrorCode(),
+            cause.getMessage()
+                + "; the dead letter is still listed: redeliver it while consumers of this release run, republish it, or add --unordered if it may overlap a call of its key",
+            cause);
+      }
+    }
   }
 
   /** No filter applies to a copy, and it needs no original. */
@@ -326,9 +366,16 @@ final class DeadLetterPlanner {
    * read them.
    */
   private CompletableFuture<List<Transfer>> replaceOriginals(
-      List<LocatedMessage> refused, Throwable failure) {
+      List<LocatedMessage> refused, Throwable failure, boolean allowsOverlap) {
     List<DeadLetter> deadLetters = toDeadLetters(refused);
     return checkAddressees(deadLetters)
+        .thenApply(
+            addressees -> {
+              if (!allowsOverlap) {
+                checkNoOverlap(refused, addressees, failure);
+              }
+              return addressees;
+            })
         .thenCompose(
             addressees ->
                 (deadLetters.stream()

@@ -174,12 +174,14 @@ final class DeadLetters {
         .build();
   }
 
-  /** Returns whether the letter has a key, and is of a native group that may run release 0.3. */
-  static boolean needsOriginal(DeadLetter deadLetter, AddresseeState state) {
-    return (state == AddresseeState.STOPPED || state == AddresseeState.OUTDATED_MEMBER)
-        && MessageOrigin.fromProperties(deadLetter.copy().properties()) != null
-        && !MessageOrigin.getOriginalKey(deadLetter.copy().key(), deadLetter.copy().properties())
-            .isEmpty();
+  static boolean hasKey(DeadLetter deadLetter) {
+    return !MessageOrigin.getOriginalKey(deadLetter.copy().key(), deadLetter.copy().properties())
+        .isEmpty();
+  }
+
+  /** Returns false for the dead letter of a RocketMQ consumer. */
+  static boolean isNative(DeadLetter deadLetter) {
+    return MessageOrigin.fromProperties(deadLetter.copy().properties()) != null;
   }
 
   /**
@@ -190,13 +192,12 @@ final class DeadLetters {
       String consumerGroup, DeadLetter deadLetter, TopicMetadata topic, AddresseeState state) {
     // A stopped native group may return with its last release, and a drop topic may drop its
     // backlog.
-    boolean isStockGroup = MessageOrigin.fromProperties(deadLetter.copy().properties()) == null;
     boolean receivesCopy =
         switch (state) {
           case NO_SUBSCRIPTION, OUTDATED_MEMBER -> false;
           case RUNNING -> true;
           case STOPPED, STOPPED_UP_TO_DATE ->
-              (isStockGroup || state == AddresseeState.STOPPED_UP_TO_DATE)
+              (!isNative(deadLetter) || state == AddresseeState.STOPPED_UP_TO_DATE)
                   && topic.config().backlogPolicy() == BacklogPolicy.REFUSE;
         };
     if (!receivesCopy) {

@@ -99,17 +99,14 @@ final class RoutingLayout {
     // Only a used topic can have unresolved sends. Looking it up makes it used in latest too.
     for (TopicMetadata previous : metadata.streamUsedTopics().toList()) {
       TopicMetadata topic = latest.findTopic(previous.name());
-      if (topic != null
-          && topic.topicId() == previous.topicId()
-          && !topic.queueRanges().equals(previous.queueRanges())) {
-        Set<QueueRange> openRanges = Set.copyOf(topic.queueRanges());
-        previous.queueRanges().stream()
-            .filter(range -> usedGroupIds.contains(range.groupId()) && !openRanges.contains(range))
-            .forEach(
-                range ->
-                    changedHashesByGroup
-                        .computeIfAbsent(range.groupId(), groupId -> new HashSet<>())
-                        .add(range.hashRange()));
+      if (topic != null && topic.topicId() == previous.topicId()) {
+        for (QueueRange range : previous.listRangesReplacedIn(topic)) {
+          if (usedGroupIds.contains(range.groupId())) {
+            changedHashesByGroup
+                .computeIfAbsent(range.groupId(), groupId -> new HashSet<>())
+                .add(range.hashRange());
+          }
+        }
       }
     }
     changedHashesByGroup.forEach(

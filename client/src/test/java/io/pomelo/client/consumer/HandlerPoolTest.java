@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -31,9 +32,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HandlerPoolTest {
   private final ConsumerFixture fixture = new ConsumerFixture();
   private final ThreadPoolExecutor executor = (ThreadPoolExecutor) Executors.newCachedThreadPool();
+  private final ExecutorService singleThreadExecutor = Executors.newSingleThreadExecutor();
 
   @AfterEach
-  void stopExecutor() {
+  void stopExecutors() {
+    singleThreadExecutor.shutdownNow();
     executor.shutdownNow();
   }
 
@@ -231,7 +234,8 @@ class HandlerPoolTest {
     CompletableFuture<Consumer> start =
         fixture
             .newBuilder()
-            .executor(executor)
+            // A second worker could take key b from a preempted first one, and split the batch.
+            .executor(singleThreadExecutor)
             .startBatchAsync(
                 messages -> {
                   List<String> bodies =

@@ -2,8 +2,11 @@ package io.pomelo.client.consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
+import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,5 +56,39 @@ class QueueReaderTest {
     fixture.advanceMs(9000);
 
     assertThat(fixture.brokers.countRequests(FrameType.DESCRIBE_QUEUES)).isBetween(10, 40);
+  }
+
+  @Test
+  void archivedQueuesAreFetchedInTheOrderOfTheirRanks() {
+    List<Request> requests = new ArrayList<>();
+    List<FetchRequest> fetches = new ArrayList<>();
+    fixture.appendMessages("a1", "a2");
+    fixture.brokers.appendMessage(1, "b", "", "b1");
+    fixture.brokers.appendMessage(1, "b", "", "b2");
+    fixture.brokers.setScript(
+        FrameType.FETCH,
+        (request, body) -> {
+          requests.add(request);
+          fetches.add(FetchRequest.decode(body));
+        });
+    // This budget allows one fetch at a time.
+    fixture.startConsumer(
+        fixture.client.newReader().topics("orders").prefetchBytes(16 << 10), message -> {});
+
+    for (int index = 0; index < 3; index++) {
+      FetchRequest fetch = fetches.get(index);
+      requests
+          .get(index)
+          .sendResponse(
+              target -> {
+                DeliveryEntries.writeRank(target, fetch.queueId() == 0 ? 200 : 100);
+                DeliveryEntries.writeGap(
+                    target, fetch.queueId(), fetch.startOffset(), fetch.startOffset() + 1);
+              });
+      fixture.advanceMs(10);
+    }
+
+    assertThat(fetches).extracting(FetchRequest::queueId).containsExactly(0, 1, 1, 0);
+    assertThat(fetches).allMatch(fetch -> fetch.epoch() == FetchRequest.RANKED_EPOCH);
   }
 }

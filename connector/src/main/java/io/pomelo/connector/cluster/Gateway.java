@@ -194,6 +194,13 @@ public final class Gateway {
     return startOperation(callback -> metadataCache.loadAny(cluster.getRequestTimeout(), callback));
   }
 
+  /** Updates the cached metadata from this node's replica. It succeeds even if that fails. */
+  public CompletableFuture<Void> refreshMetadata() {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    metadataCache.refreshFrom(nodeId, () -> completion.complete(null));
+    return completion;
+  }
+
   public CompletableFuture<ClusterMetadata> loadLatestMetadata() {
     return startOperation(
         callback -> metadataCache.loadLatest(cluster.getRequestTimeout(), callback));

@@ -137,6 +137,11 @@ public final class MessageLookups {
         .thenApply(found -> requireMessage(found, position));
   }
 
+  /** Returns the message with the native {@code id}, if that is in a queue. */
+  public CompletableFuture<Optional<LocatedMessage>> findVisibleMessage(MessageId id) {
+    return findMessage(id.groupId(), id.position(), List.of(Source.QUEUE));
+  }
+
   /** Returns the first message of the transaction {@code id}, if that is still held. */
   public CompletableFuture<Optional<LocatedMessage>> findHalfMessage(MessageId id) {
     return gateway

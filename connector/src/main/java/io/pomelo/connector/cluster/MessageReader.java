@@ -10,6 +10,8 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.consumer.KeyCandidates;
+import io.pomelo.protocol.consumer.NarrowKeySearchRequest;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.FindMessagesRequest.Source;
@@ -214,9 +216,9 @@ public final class MessageReader {
 
   /**
    * Passes the queue's messages with an order key and from a time range to {@code pageHandler},
-   * oldest first, for as long as that returns true.
+   * oldest first, for as long as that returns true. Returns whether it has passed all.
    */
-  public CompletableFuture<?> findInQueue(
+  public CompletableFuture<Boolean> findInQueue(
       LocalQueue queue,
       long keyHash,
       long fromMs,
@@ -227,15 +229,30 @@ public final class MessageReader {
         searches.createPageReader(
             queue.getGroupId(), createTimeSearch(queue, keyHash, fromMs, toMs, pageSize));
     return AsyncLoop.repeatStep(
-        () ->
-            searches
-                .readNextItems(pages)
-                .thenApply(
-                    page ->
-                        page.stream()
-                            .map(found -> RecordSearches.convertMessage(gateway, queue, found))
-                            .toList())
-                .thenApply(page -> pageHandler.test(page) && pages.hasMorePages()));
+            () ->
+                searches
+                    .readNextPage(pages)
+                    .thenApply(
+                        page ->
+                            page.stream()
+                                .map(found -> RecordSearches.convertMessage(gateway, queue, found))
+                                .toList())
+                    .thenApply(page -> pageHandler.test(page) && pages.hasMorePages()))
+        .thenApply(_ -> !pages.hasMorePages());
+  }
+
+  /** Asks the key index of the queue's owner. That needs format version 4. */
+  public CompletableFuture<KeyCandidates> findKeyCandidates(
+      LocalQueue queue, long wordHash, long startOffset, long endOffset) {
+    return gateway
+        .getOwners()
+        .callOwner(
+            queue,
+            current ->
+                searches.narrowKeySearch(
+                    current.getGroupId(),
+                    new NarrowKeySearchRequest(
+                        current.getQueueId(), wordHash, startOffset, endOffset)));
   }
 
   private static FindMessagesRequest createTimeSearch(

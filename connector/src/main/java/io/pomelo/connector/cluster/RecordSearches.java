@@ -5,6 +5,8 @@ import io.pomelo.client.cluster.Call;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.client.inspection.PageReader;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.consumer.KeyCandidates;
+import io.pomelo.protocol.consumer.NarrowKeySearchRequest;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
@@ -57,6 +59,18 @@ final class RecordSearches {
 
   CompletableFuture<List<FoundMessage>> readNextItems(PageReader<FoundMessage> pages) {
     return searches.submitOperation(() -> pages.readItems(1));
+  }
+
+  /** The page may be empty although more follow. */
+  CompletableFuture<List<FoundMessage>> readNextPage(PageReader<FoundMessage> pages) {
+    return searches.submitOperation(() -> pages.readItems(0));
+  }
+
+  CompletableFuture<KeyCandidates> narrowKeySearch(int groupId, NarrowKeySearchRequest request) {
+    return searches.submitOperation(
+        () ->
+            gateway.callLeader(
+                groupId, new Call<>(FrameType.NARROW_KEY_SEARCH, request, KeyCandidates::decode)));
   }
 
   CompletableFuture<MessageLocation> locateMessage(int groupId, LocateMessageRequest request) {

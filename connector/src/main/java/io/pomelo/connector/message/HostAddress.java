@@ -4,6 +4,7 @@ import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** An IPv4 or IPv6 address followed by an i32 port, as messages and their offset ids contain it. */
 public final class HostAddress {
@@ -14,6 +15,7 @@ public final class HostAddress {
   public static final HostAddress UNKNOWN = new HostAddress(new byte[IPV4_SIZE]);
 
   private final byte[] bytes;
+  private @Nullable String hexText;
 
   private HostAddress(byte[] bytes) {
     this.bytes = bytes;
@@ -51,7 +53,12 @@ public final class HostAddress {
   }
 
   public String formatHex() {
-    return HEX.formatHex(bytes);
+    String text = hexText;
+    if (text == null) {
+      text = HEX.formatHex(bytes);
+      hexText = text;
+    }
+    return text;
   }
 
   boolean isIpv6() {

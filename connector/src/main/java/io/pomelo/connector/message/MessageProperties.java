@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBufUtil;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.record.LookupKeys;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class MessageProperties {
   public static final String TAGS = "TAGS";
   public static final String KEYS = "KEYS";
-  public static final String UNIQUE_KEY = "UNIQ_KEY";
+  public static final String UNIQUE_KEY = LookupKeys.UNIQUE_KEY_NAME;
   public static final String SHARDING_KEY = "__SHARDINGKEY";
   public static final String TRANSACTIONAL = "TRAN_MSG";
   public static final String PRODUCER_GROUP = "PGROUP";

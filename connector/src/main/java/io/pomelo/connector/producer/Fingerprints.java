@@ -18,6 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the hashes by which all nodes recognize a send call or a client. */
 public final class Fingerprints {
+  /** An element is immutable, so threads share the array without a lock. */
+  private static final @Nullable HashedFields[] RECENT_HASHES = new HashedFields[4096];
+
+  /** Longer fields are hashed each time, which bounds the memory of the recent ones. */
+  private static final int MAX_RETAINED_LENGTH = 512;
+
+  private record HashedFields(List<String> fields, long hash) {}
+
   private Fingerprints() {}
 
   /**
@@ -65,8 +73,19 @@ public final class Fingerprints {
         computeHash(fields, message.getBody()), KeyHash.hashKey(sender.getBytes(UTF_8)), requestId);
   }
 
+  /** Remembers recent results, because each send hashes the same fields of its client. */
   public static long hashFields(String... fields) {
-    return computeHash(List.of(fields), new byte[0]).getMostSignificantBits();
+    List<String> fieldList = List.of(fields);
+    int index = Math.floorMod(fieldList.hashCode(), RECENT_HASHES.length);
+    HashedFields recent = RECENT_HASHES[index];
+    if (recent != null && recent.fields().equals(fieldList)) {
+      return recent.hash();
+    }
+    long hash = computeHash(fieldList, new byte[0]).getMostSignificantBits();
+    if (fieldList.stream().mapToInt(String::length).sum() <= MAX_RETAINED_LENGTH) {
+      RECENT_HASHES[index] = new HashedFields(fieldList, hash);
+    }
+    return hash;
   }
 
   private static UUID computeHash(List<String> fields, byte[] body) {

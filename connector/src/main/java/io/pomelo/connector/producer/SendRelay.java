@@ -9,6 +9,7 @@ import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.connector.cluster.BrokerNames;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.request.Failures;
+import io.pomelo.connector.request.Futures;
 import io.pomelo.connector.request.RefusalException;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
@@ -49,6 +50,7 @@ public final class SendRelay {
 
   private final Gateway gateway;
   private final AttemptReporter reporter;
+  private final SendPipelines pipelines = new SendPipelines();
   private final Map<StockConnection, ClientProbes> probesByConnection = new HashMap<>();
 
   public SendRelay(Gateway gateway) {
@@ -76,8 +78,17 @@ public final class SendRelay {
       ClientProbes probes = probesByConnection.get(connection);
       boolean followsProbe = probes != null && probes.hasEarlierClock();
       storeResults.add(
-          storeAttempt(
-              connection, message, deadline.withAttempt(message.attempt()), store, followsProbe));
+          pipelines.submitSend(
+              connection,
+              message.attempt(),
+              (attempt, pipeline) ->
+                  storeAttempt(
+                      connection,
+                      message,
+                      deadline.withAttempt(attempt),
+                      store,
+                      followsProbe,
+                      pipeline)));
       results.add(
           storeResults
               .getLast()
@@ -90,9 +101,7 @@ public final class SendRelay {
                           (StoredMessage) stored,
                           deadline)));
     }
-    var _ =
-        CompletableFuture.allOf(storeResults.toArray(CompletableFuture<?>[]::new))
-            .whenComplete((_, _) -> storeListener.run());
+    var _ = Futures.awaitAll(storeResults).whenComplete((_, _) -> storeListener.run());
     return results;
   }
 
@@ -111,12 +120,52 @@ public final class SendRelay {
     }
   }
 
-  /**
-   * An overtaken attempt whose client answers a probe is a concurrent call, and is stored. If it is
-   * older than any timeout, the client's clock was set back. An asynchronous attempt times out
-   * without a close, so only the attempts that follow that probe are stored then.
-   */
+  /** An overtaken attempt whose client answers a probe is a concurrent call, and is stored. */
   private CompletableFuture<SendResult> storeAttempt(
+      StockConnection connection,
+      StockMessage message,
+      SendDeadline deadline,
+      MessageStore store,
+      boolean followsProbe,
+      SendPipelines.Pipeline pipeline) {
+    SendAttempt attempt = deadline.attempt();
+    return store
+        .storeMessage(message, deadline)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && isOvertaken(attempt, failure)) {
+                pipeline.markOvertaken();
+              } else {
+                pipeline.removeSend();
+              }
+            })
+        .exceptionallyCompose(
+            failure -> {
+              if (!isOvertaken(attempt, failure)) {
+                return CompletableFuture.failedFuture(convertStoreFailure(failure));
+              }
+              SendDeadline verified = deadline.withAttempt(attempt.toVerified(attempt.timing()));
+              return getProbes(connection)
+                  .verifyAttempt(deadline)
+                  .thenCompose(
+                      isWaiting -> {
+                        try {
+                          return isWaiting
+                              ? storeVerified(connection, message, verified, store, followsProbe)
+                              : CompletableFuture.failedFuture(failure);
+                        } finally {
+                          pipeline.removeSend();
+                        }
+                      });
+            });
+  }
+
+  /**
+   * If a verified attempt is older than any timeout, the client's clock was set back. An
+   * asynchronous attempt times out without a close, so only the attempts that follow that probe are
+   * stored then.
+   */
+  private CompletableFuture<SendResult> storeVerified(
       StockConnection connection,
       StockMessage message,
       SendDeadline deadline,
@@ -130,25 +179,15 @@ public final class SendRelay {
               if (!isOvertaken(attempt, failure)) {
                 return CompletableFuture.failedFuture(convertStoreFailure(failure));
               }
-              if (attempt.tracking() == SendAttempt.Tracking.VERIFIED) {
-                getProbes(connection).markEarlierClock();
-                return followsProbe && attempt.timing() != null
-                    ? storeAttempt(
-                        connection,
-                        message,
-                        deadline.withAttempt(attempt.toVerified(null)),
-                        store,
-                        false)
-                    : CompletableFuture.failedFuture(failure);
-              }
-              SendDeadline verified = deadline.withAttempt(attempt.toVerified(attempt.timing()));
-              return getProbes(connection)
-                  .verifyAttempt(deadline)
-                  .thenCompose(
-                      isWaiting ->
-                          isWaiting
-                              ? storeAttempt(connection, message, verified, store, followsProbe)
-                              : CompletableFuture.failedFuture(failure));
+              getProbes(connection).markEarlierClock();
+              return followsProbe && attempt.timing() != null
+                  ? storeVerified(
+                      connection,
+                      message,
+                      deadline.withAttempt(attempt.toVerified(null)),
+                      store,
+                      false)
+                  : CompletableFuture.failedFuture(failure);
             });
   }
 

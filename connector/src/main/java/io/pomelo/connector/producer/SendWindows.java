@@ -90,29 +90,44 @@ public final class SendWindows {
       Send send, Function<Runnable, CompletableFuture<T>> store) {
     WindowKey key = new WindowKey(send.connection(), findGroupId(send));
     Window window = windows.computeIfAbsent(key, _ -> new Window(getNowNanos()));
-    CompletableFuture<Boolean> admission = new CompletableFuture<>();
     if (window.waitingSends.isEmpty() && !window.isFull()) {
-      admission.complete(true);
-    } else {
-      window.waitingSends.add(new WaitingSend(send, admission));
-      expiryTask.ensureScheduled();
+      return startSend(key, window, send, store);
     }
-    return admission.thenCompose(
-        _ -> {
-          window.unansweredBytes += send.heapBytes();
-          window.unansweredCount++;
-          CompletableFuture<Boolean> release = new CompletableFuture<>();
-          var _ = release.thenRun(() -> releaseSend(key, window, send));
-          return CompletableFuture.<Runnable>completedFuture(() -> release.complete(true))
-              .thenCompose(store)
-              .whenComplete(
-                  (_, failure) -> {
-                    window.hasLastSendFailed = failure != null;
-                    if (failure == null) {
-                      window.lastSuccessNanos = getNowNanos();
-                    }
-                    release.complete(true);
-                  });
+    CompletableFuture<Boolean> admission = new CompletableFuture<>();
+    window.waitingSends.add(new WaitingSend(send, admission));
+    expiryTask.ensureScheduled();
+    return admission.thenCompose(_ -> startSend(key, window, send, store));
+  }
+
+  private <T> CompletableFuture<T> startSend(
+      WindowKey key, Window window, Send send, Function<Runnable, CompletableFuture<T>> store) {
+    window.unansweredBytes += send.heapBytes();
+    window.unansweredCount++;
+    Runnable release =
+        new Runnable() {
+          private boolean isReleased;
+
+          @Override
+          public void run() {
+            if (!isReleased) {
+              isReleased = true;
+              releaseSend(key, window, send);
+            }
+          }
+        };
+    CompletableFuture<T> result;
+    try {
+      result = store.apply(release);
+    } catch (RuntimeException e) {
+      result = CompletableFuture.failedFuture(e);
+    }
+    return result.whenComplete(
+        (_, failure) -> {
+          window.hasLastSendFailed = failure != null;
+          if (failure == null) {
+            window.lastSuccessNanos = getNowNanos();
+          }
+          release.run();
         });
   }
 

@@ -36,7 +36,7 @@ record UniqueKey(String processId, long ageMs) {
   /** Returns null if {@code text} has another layout. */
   static @Nullable UniqueKey tryParse(String text, long bornAtMs) {
     if ((text.length() != IPV4_LENGTH && text.length() != IPV6_LENGTH)
-        || !text.chars().allMatch(HexFormat::isHexDigit)
+        || !isHexadecimal(text)
         || bornAtMs <= SendAge.NO_BORN_TIME) {
       return null;
     }
@@ -44,5 +44,14 @@ record UniqueKey(String processId, long ageMs) {
     long timeMs = HexFormat.fromHexDigitsToLong(text, timeIndex, timeIndex + TIME_LENGTH);
     return new UniqueKey(
         text.substring(0, timeIndex), Math.floorMod(bornAtMs - timeMs, ZONE_OFFSET_STEP_MS));
+  }
+
+  private static boolean isHexadecimal(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (!HexFormat.isHexDigit(text.charAt(i))) {
+        return false;
+      }
+    }
+    return true;
   }
 }

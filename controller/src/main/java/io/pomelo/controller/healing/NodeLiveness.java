@@ -35,8 +35,18 @@ final class NodeLiveness {
     }
   }
 
+  /** Returns for how long the node has not answered, or has completed no write. */
+  long getAbsenceMs(int nodeId) {
+    return Math.max(getSilenceMs(nodeId), getDiskStallMs(nodeId));
+  }
+
+  /** Returns 0 without a recent report. */
+  long getDiskStallMs(int nodeId) {
+    return findReport(nodeId).map(NodeReport::diskStallMs).orElse(0L);
+  }
+
   /** Counts from the term's first probe if the node has not answered. */
-  long getSilenceMs(int nodeId) {
+  private long getSilenceMs(int nodeId) {
     long nowMs = timeMs.getAsLong();
     Answer answer = answersByNodeId.get(nodeId);
     return nowMs

@@ -26,6 +26,7 @@ import io.pomelo.protocol.node.NodeReport;
 import io.pomelo.protocol.security.CredentialTable;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,7 +74,7 @@ public final class NodeMonitor {
     nextProbeTimeMs =
         nowMs + Math.min(MAX_PROBE_INTERVAL_MS, policy.getDelayMs() / MIN_PROBES_PER_DELAY);
     List<HealthIssue> previousIssues = decision.issues();
-    decision = policy.makeDecision(nowMs);
+    decision = policy.makeDecision(nowMs, Instant.ofEpochMilli(clock.getWallTimeMs()));
     decision.issues().stream()
         .filter(
             issue ->

@@ -13,6 +13,8 @@ import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.node.NodeProfile;
 import io.pomelo.protocol.node.NodeReport;
+import io.pomelo.raft.config.RaftTimeouts;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * follow from the topology and the nodes' reports, so a new leader needs no record of earlier ones.
  */
 final class ReplacementPolicy {
-  /** A node counts toward an outage after this silence, or after half the delay if that is less. */
+  /** A node counts toward an outage after this absence, or after half the delay if that is less. */
   private static final long MAX_MISSING_THRESHOLD_MS = 10_000;
 
   /** Default budgets differ slightly between equal machines. */
@@ -54,7 +56,7 @@ final class ReplacementPolicy {
   private final MetadataCatalog catalog;
   private final NodeLiveness liveness;
 
-  /** The delay starts again after an outage, whose nodes return one after another. */
+  /** The delay starts again after a pause, and after an outage, whose nodes return one by one. */
   private long outageTimeMs;
 
   /**
@@ -84,7 +86,7 @@ final class ReplacementPolicy {
         : Units.parseDuration(delay).toMillis();
   }
 
-  Decision makeDecision(long nowMs) {
+  Decision makeDecision(long nowMs, Instant wallTime) {
     List<NodeMetadata> missingNodes = listMissingNodes();
     List<NodeMetadata> rebuildingNodes = listRebuildingNodes();
     List<HealthIssue> issues = new ArrayList<>();
@@ -100,6 +102,16 @@ final class ReplacementPolicy {
       changeTimeMs = nowMs;
     }
     availableSpares = spares;
+    String pauseEnd = getSettings().getValue(ClusterSetting.REPLACEMENT_PAUSED_UNTIL);
+    if (!pauseEnd.isEmpty() && wallTime.isBefore(Instant.parse(pauseEnd))) {
+      outageTimeMs = nowMs;
+      changeTimeMs = nowMs;
+      missingNodes.stream()
+          .filter(node -> liveness.getAbsenceMs(node.nodeId()) >= getDelayMs())
+          .forEach(
+              node -> issues.add(createRefusal(node, "replacement-paused-until is " + pauseEnd)));
+      return new Decision(null, Set.of(), issues);
+    }
     String outage = findOutage(missingNodes);
     if (outage != null) {
       outageTimeMs = nowMs;
@@ -122,33 +134,47 @@ final class ReplacementPolicy {
       long startTimeMs =
           Math.max(
               outageTimeMs, operationTimesByGroupId.getOrDefault(node.groupId(), outageTimeMs));
-      if (Math.min(liveness.getSilenceMs(node.nodeId()), nowMs - startTimeMs) < delayMs) {
+      long absenceMs = liveness.getAbsenceMs(node.nodeId());
+      if (Math.min(absenceMs, nowMs - startTimeMs) < delayMs) {
         continue;
       }
       lostNodeIds.add(node.nodeId());
       NodeReport leader = liveness.findLeaderReport(node.groupId()).orElse(null);
-      NodeMetadata successor = selectSuccessor(node, _ -> true);
+      boolean isStalled = liveness.getDiskStallMs(node.nodeId()) >= delayMs;
+      NodeMetadata successor = selectSuccessor(node, spare -> mayJoinGroupOf(spare, node));
       if (leader == null) {
         issues.add(createRefusal(node, "its group has no leader"));
       } else if (successor == null) {
-        issues.add(
-            createRefusal(
-                node,
-                "no spare with sufficient budgets runs on another host than its group; see 'pomelo cluster add-spare'"));
+        issues.add(createRefusal(node, describeLackOfSpares(node)));
       } else if (exchange == null
-          && leader.getSilenceMs(node.nodeId()) >= delayMs
+          && (isStalled || leader.getSilenceMs(node.nodeId()) >= delayMs)
           && isBelowConcurrencyLimit(rebuildingNodes, missingNodes)) {
         exchange =
             new Exchange(
                 node,
                 successor,
-                "has not answered for " + liveness.getSilenceMs(node.nodeId()) / 1000 + " s");
+                (isStalled ? "has completed no write for " : "has not answered for ")
+                    + absenceMs / 1000
+                    + " s");
       }
     }
     if (missingNodes.isEmpty() && rebuildingNodes.isEmpty() && nowMs - changeTimeMs >= delayMs) {
       exchange = findZoneRepair();
     }
     return new Decision(exchange, lostNodeIds, issues);
+  }
+
+  private boolean mayJoinGroupOf(NodeMetadata spare, NodeMetadata member) {
+    return getSettings().getValue(ClusterSetting.SPARE_REUSE).equals(ClusterSetting.ANY_GROUP)
+        || !catalog.getRegistry().hasServedOtherGroup(spare, member.groupId());
+  }
+
+  private String describeLackOfSpares(NodeMetadata lostNode) {
+    NodeMetadata excluded = selectSuccessor(lostNode, _ -> true);
+    return excluded == null
+        ? "no spare with sufficient budgets runs on another host than its group; see 'pomelo cluster add-spare'"
+        : "spare %d has served another group; add a spare, or if no client is of release 0.3 or of RocketMQ before 4.9.5, run 'pomelo cluster config set spare-reuse=any-group'"
+            .formatted(excluded.nodeId());
   }
 
   /** A replacement from another zone can leave one zone with a majority of the group. */
@@ -170,6 +196,7 @@ final class ReplacementPolicy {
                   member,
                   spare ->
                       availableSpares.contains(spare)
+                          && mayJoinGroupOf(spare, member)
                           && !getZone(spare).isEmpty()
                           && 2 * (countInZone(spare, members) + 1) < members.size());
           if (successor != null) {
@@ -194,10 +221,16 @@ final class ReplacementPolicy {
   }
 
   List<NodeMetadata> listMissingNodes() {
-    long thresholdMs = Math.min(getDelayMs() / 2, MAX_MISSING_THRESHOLD_MS);
-    return getTopology().listBrokerNodes().stream()
-        .filter(node -> liveness.getSilenceMs(node.nodeId()) >= thresholdMs)
-        .toList();
+    return getTopology().listBrokerNodes().stream().filter(this::isMissing).toList();
+  }
+
+  private boolean isMissing(NodeMetadata node) {
+    return liveness.getAbsenceMs(node.nodeId())
+        >= Math.min(getDelayMs() / 2, MAX_MISSING_THRESHOLD_MS);
+  }
+
+  private boolean isDiskStalled(NodeMetadata node) {
+    return liveness.getDiskStallMs(node.nodeId()) >= RaftTimeouts.DISK_STALL_MS;
   }
 
   /** Returns the members that are no voters yet. */
@@ -220,6 +253,7 @@ final class ReplacementPolicy {
   /** Returns the nodes outside all groups that answer, and hold a replica of {@code groupId}. */
   private List<NodeMetadata> listUnassignedNodes(int groupId) {
     return getTopology().listSpareNodes().stream()
+        .filter(node -> !isDiskStalled(node))
         .filter(
             node ->
                 liveness
@@ -313,6 +347,8 @@ final class ReplacementPolicy {
         .filter(
             report ->
                 report.groupId() != NodeMetadata.NO_GROUP && report.groupId() != node.groupId())
+        // The erasure would block the node's replica thread.
+        .filter(_ -> !isDiskStalled(node))
         .filter(_ -> node.hasGroup() || !getTopology().controllerNodeIds().contains(node.nodeId()))
         .filter(
             report ->

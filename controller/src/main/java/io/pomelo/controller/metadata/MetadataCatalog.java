@@ -19,6 +19,7 @@ import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.ChangeSettingsRequest;
 import io.pomelo.protocol.metadata.ChangeSubscriptionsRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.GroupStatus;
@@ -26,6 +27,7 @@ import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.MoveDeadLettersRequest;
 import io.pomelo.protocol.metadata.OperationRequest;
+import io.pomelo.protocol.metadata.PauseSubscriptionsRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.RebalanceRequest;
 import io.pomelo.protocol.metadata.RemoveSpareRequest;
@@ -211,7 +213,8 @@ public final class MetadataCatalog implements Encodable {
           case AddGroupRequest add -> topologyEditor.addGroup(metadata, add);
           case AddSpareRequest add -> topologyEditor.addSpare(metadata, add.node());
           case RemoveSpareRequest remove -> topologyEditor.removeSpare(metadata, remove.nodeId());
-          case ChangeSettingsRequest settings -> metadata.changeSettings(settings);
+          case ChangeSettingsRequest settings -> changeSettings(settings);
+          case PauseSubscriptionsRequest pause -> SubscriptionCatalog.applyPause(metadata, pause);
           case RebalanceRequest _ -> requestRebalance();
           case OperationRequest operation -> startOperation(operation);
           case AbandonGroupsRequest abandon -> {
@@ -350,6 +353,16 @@ public final class MetadataCatalog implements Encodable {
     metadata = SubscriptionCatalog.applyChange(metadata, request, timestampMs, getBudgets());
   }
 
+  /** Throws LIMIT_EXCEEDED if the attributes would not fit; the state is then unchanged. */
+  public void applyAnnouncements(SplitAnnouncements announcements) {
+    metadata =
+        metadata.replaceAnnouncements(
+            announcements.entries().stream()
+                .collect(
+                    Collectors.toMap(
+                        SplitAnnouncements.Entry::topic, SplitAnnouncements.Entry::value)));
+  }
+
   public void applyRegionChange(RegionChange change) {
     if (unpublishedMove == null) {
       metadata =
@@ -444,6 +457,18 @@ public final class MetadataCatalog implements Encodable {
     ClusterMetadata next = metadata.changeLayouts(List.of());
     operations.addOperation(next.getVersion(), request);
     return next;
+  }
+
+  private ClusterMetadata changeSettings(ChangeSettingsRequest request) {
+    String zone =
+        request
+            .normalizeValues()
+            .valuesByKey()
+            .getOrDefault(ClusterSetting.LEADER_ZONE.getKey(), "");
+    if (!zone.isEmpty()) {
+      registry.checkLeaderZone(zone, metadata.getTopology());
+    }
+    return metadata.changeSettings(request);
   }
 
   private ClusterMetadata requestRebalance() {

@@ -2,11 +2,16 @@ package io.pomelo.controller.metadata;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.NodeProfile;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -26,6 +31,31 @@ public final class NodeRegistry {
   private final SortedMap<Integer, NodeProfile> profilesByNodeId = new TreeMap<>();
 
   private final SortedSet<Integer> drainedGroupIds = new TreeSet<>();
+
+  /** The groups that each client address has left. An entry outlasts its node's removal. */
+  private final SortedMap<String, SortedSet<Integer>> formerGroupIdsByAddress = new TreeMap<>();
+
+  /** Records the members of {@code previous} whose address has left their group. */
+  public void recordDepartures(Topology previous, Topology current) {
+    if (previous.version() == current.version()) {
+      return;
+    }
+    for (NodeMetadata member : previous.listBrokerNodes()) {
+      if (!member.equals(current.findNode(member.nodeId()))) {
+        formerGroupIdsByAddress
+            .computeIfAbsent(member.clientAddress(), _ -> new TreeSet<>())
+            .add(member.groupId());
+      }
+    }
+  }
+
+  /** Returns whether outdated metadata can name the node's address for another group. */
+  public boolean hasServedOtherGroup(NodeMetadata node, int groupId) {
+    return formerGroupIdsByAddress
+        .getOrDefault(node.clientAddress(), Collections.emptySortedSet())
+        .stream()
+        .anyMatch(formerId -> formerId != groupId);
+  }
 
   /** Records a group that has handed over all of its data, unlike one that was given up. */
   void recordDrainedGroup(int groupId) {
@@ -51,19 +81,52 @@ public final class NodeRegistry {
     return findProfile(nodeId).map(NodeProfile::zone).orElse("");
   }
 
+  /** Throws unless a node of {@code topology} has {@code zone}. */
+  void checkLeaderZone(String zone, Topology topology) {
+    SortedSet<String> zones = new TreeSet<>();
+    topology.nodes().forEach(node -> zones.add(getZone(node.nodeId())));
+    if (zones.contains(zone)) {
+      return;
+    }
+    zones.remove("");
+    List<Integer> silentIds =
+        topology.listBrokerNodes().stream()
+            .map(NodeMetadata::nodeId)
+            .filter(nodeId -> !profilesByNodeId.containsKey(nodeId))
+            .toList();
+    String refusal = "leader-zone: no node has zone '%s'; the zones are %s".formatted(zone, zones);
+    // The client repeats the request, since a new cluster registers its nodes within seconds.
+    throw silentIds.isEmpty()
+        ? new PomeloException(ErrorCode.INVALID_ARGUMENT, refusal)
+        : new PomeloException(
+            ErrorCode.METADATA_STALE, refusal + ", and nodes " + silentIds + " have not answered");
+  }
+
   public void restoreCheckpoint(Checkpoint checkpoint) {
     ByteBuf section = checkpoint.getSection(SECTION);
     if (section != null) {
       readProfiles(section);
       drainedGroupIds.addAll(Wire.readList(section, Wire::readVarInt));
+      for (int remaining = Wire.readCount(section); remaining > 0; remaining--) {
+        formerGroupIdsByAddress.put(
+            Wire.readString(section), new TreeSet<>(Wire.readList(section, Wire::readVarInt)));
+      }
     }
   }
 
   public void captureCheckpoint(CheckpointBuilder builder) {
-    if (!profilesByNodeId.isEmpty() || !drainedGroupIds.isEmpty()) {
+    if (!profilesByNodeId.isEmpty()
+        || !drainedGroupIds.isEmpty()
+        || !formerGroupIdsByAddress.isEmpty()) {
       ByteBuf section = Unpooled.buffer();
       Wire.writeList(section, profilesByNodeId.values());
       Wire.writeList(section, drainedGroupIds, Wire::writeVarInt);
+      Wire.writeVarInt(section, formerGroupIdsByAddress.size());
+      formerGroupIdsByAddress.forEach(
+          (address, groupIds) -> {
+            Wire.writeString(section, address);
+            Wire.writeList(section, groupIds, Wire::writeVarInt);
+          });
       builder.addSection(SECTION, section);
     }
   }

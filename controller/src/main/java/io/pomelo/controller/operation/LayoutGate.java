@@ -45,13 +45,15 @@ final class LayoutGate {
 
   private final MetadataCatalog catalog;
   private final Clock clock;
+  private final SplitAnnouncer announcer;
   private final ArrayDeque<Change> changes = new ArrayDeque<>();
   private @Nullable ReservationRound round;
   private long proposedBaseVersion;
   private long applyDeadlineNanos;
   private boolean isLastProposalStep;
 
-  LayoutGate(MetadataCatalog catalog, Clock clock) {
+  LayoutGate(MetadataCatalog catalog, Clock clock, SplitAnnouncer announcer) {
+    this.announcer = announcer;
     this.catalog = catalog;
     this.clock = clock;
   }
@@ -64,6 +66,11 @@ final class LayoutGate {
     if (changes.size() >= MAX_WAITING_CHANGES) {
       throw new PomeloException(
           ErrorCode.OVERLOADED, MAX_WAITING_CHANGES + " changes of queue counts are waiting");
+    }
+    // A repeated request must not cancel the topic's moves, or reserve memory, during the delay.
+    PomeloException delay = announcer.findDelay(List.of(raise.name()));
+    if (delay != null) {
+      throw delay;
     }
     submitChange(() -> catalog.previewSplit(raise), raise.name(), proposal, failureHandler);
   }
@@ -112,7 +119,10 @@ final class LayoutGate {
     List<Integer> awaitedGroupIds = round.listAwaitedGroupIds();
     PomeloException failure = round.getRefusal();
     if (failure == null && awaitedGroupIds.isEmpty()) {
-      failure = proposeChange(change);
+      failure = announcer.announceQueues(round.getNextMetadata(), round.getRemotingTopicIds());
+      if (failure == null) {
+        failure = proposeChange(change);
+      }
     } else if (failure == null && nowNanos - change.deadlineNanos() >= 0) {
       failure =
           new PomeloException(

@@ -3,6 +3,7 @@ package io.pomelo.controller.operation;
 import io.pomelo.controller.metadata.MetadataCatalog;
 import io.pomelo.controller.metadata.ShardStep;
 import io.pomelo.controller.metadata.ShardStep.Action;
+import io.pomelo.controller.operation.SplitAnnouncer.SplitDelayedException;
 import io.pomelo.controller.placement.RebalancePlanner;
 import io.pomelo.controller.placement.ShardAssignment;
 import io.pomelo.protocol.Clock;
@@ -61,11 +62,15 @@ public final class ReassignmentDriver {
   /** It delays the next attempt of its step, and is reported until the step is no longer needed. */
   private record Refusal(Action action, String message, long metadataVersion, long endNanos) {}
 
+  /** It keeps its plan, since a new one could need other queues than the announced ones. */
+  private record DelayedStep(ShardStep step, SplitDelayedException delay) {}
+
   private final MetadataCatalog catalog;
   private final ReplicatedLog log;
   private final Proposer proposer;
   private final Clock clock;
   private final GroupReports reports;
+  private final SplitAnnouncer announcer;
   private final LayoutGate gate;
   private final MoveTracker tracker;
   private final SealConversion conversion;
@@ -73,6 +78,7 @@ public final class ReassignmentDriver {
   private final List<Request> dryRuns = new ArrayList<>();
   private final List<ShardMove> cancelledMoves = new ArrayList<>();
   private @Nullable LoadSurvey survey;
+  private @Nullable DelayedStep delayedStep;
   private boolean isStepInFlight;
 
   /** A step that opens queues may wait in the gate, while the steps of running moves continue. */
@@ -89,7 +95,8 @@ public final class ReassignmentDriver {
     this.proposer = proposer;
     this.clock = clock;
     this.reports = reports;
-    gate = new LayoutGate(catalog, clock);
+    announcer = new SplitAnnouncer(catalog, proposer, clock);
+    gate = new LayoutGate(catalog, clock, announcer);
     tracker = new MoveTracker(reports, clock);
     conversion = new SealConversion(catalog, reports);
   }
@@ -147,6 +154,11 @@ public final class ReassignmentDriver {
         proposeStep(Action.ENABLE_SHARDS, 0);
       }
       return;
+    }
+    announcer.withdrawAnnouncements();
+    if (delayedStep != null && announcer.hasElapsed(delayedStep.delay())) {
+      submitStep(delayedStep.step());
+      delayedStep = null;
     }
     refusalsByShardId
         .entrySet()
@@ -256,6 +268,9 @@ public final class ReassignmentDriver {
     String missingUpgrade = describeMissingUpgrade();
     if (!shards.isEnabled() && missingUpgrade != null) {
       waits.add(new GrowthWait(firstGroupId, Cause.FORMAT_VERSION, "", "a move " + missingUpgrade));
+    }
+    if (delayedStep != null) {
+      waits.add(new GrowthWait(firstGroupId, Cause.MOVE, "", delayedStep.delay().getMessage()));
     }
     refusalsByShardId.forEach(
         (shardId, refusal) -> {
@@ -394,15 +409,23 @@ public final class ReassignmentDriver {
 
   /** Proposes a step that opens queues, once the groups have memory for them. */
   private void submitStep(Action action, long id, List<ShardAssignment> plan) {
-    ShardStep step = createStep(action, id, plan);
+    submitStep(createStep(action, id, plan));
+  }
+
+  private void submitStep(ShardStep step) {
     isGatedStepInFlight = true;
     gate.submitStep(
         step,
         () -> proposer.proposeCommand(ShardStep.COMMAND_TYPE, step),
-        failure ->
+        failure -> {
+          if (failure instanceof SplitDelayedException delay) {
+            delayedStep = new DelayedStep(step, delay);
+          } else {
             onStepApplied(
                 step,
-                failure.getErrorCode() == ErrorCode.LIMIT_EXCEEDED ? failure.getMessage() : null));
+                failure.getErrorCode() == ErrorCode.LIMIT_EXCEEDED ? failure.getMessage() : null);
+          }
+        });
   }
 
   private ShardStep createStep(Action action, long id, List<ShardAssignment> plan) {

@@ -15,9 +15,11 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,8 @@ final class ReservationRound {
   private static final int NO_SOURCE = -1;
 
   private final long baseVersion;
+  private final ClusterMetadata next;
+  private final Set<Integer> remotingTopicIds = new HashSet<>();
   private final Map<Integer, Map<Integer, Integer>> queueCountsByGroupAndTopic = new TreeMap<>();
   private final Map<Integer, LeaderCall> callsByGroupId = new TreeMap<>();
   private final Map<Integer, Integer> movedSubscriptionCountsByTopicId = new HashMap<>();
@@ -39,6 +43,7 @@ final class ReservationRound {
   ReservationRound(MetadataCatalog catalog, Clock clock, ClusterMetadata next) {
     ClusterMetadata metadata = catalog.getMetadata();
     baseVersion = metadata.getVersion();
+    this.next = next;
     for (TopicMetadata topic : next.listTopicsChangedAfter(baseVersion)) {
       topic.queueRanges().stream()
           .filter(range -> range.openedVersion() > baseVersion)
@@ -71,6 +76,15 @@ final class ReservationRound {
                 metadata.listGroupNodes(groupId), clock, body -> readResponse(groupId, body)));
       }
     }
+  }
+
+  ClusterMetadata getNextMetadata() {
+    return next;
+  }
+
+  /** Returns the changed topics for which a group has reported Remoting consumers. */
+  Set<Integer> getRemotingTopicIds() {
+    return remotingTopicIds;
   }
 
   /** Returns the groups that have not reserved yet. */
@@ -143,8 +157,9 @@ final class ReservationRound {
   }
 
   private void readResponse(int groupId, ByteBuf body) {
+    Iterator<Integer> counts = Wire.readList(body, Wire::readVarInt).iterator();
+    remotingTopicIds.addAll(Wire.readList(body, Wire::readVarInt));
     if (groupId == sourceGroupId) {
-      Iterator<Integer> counts = Wire.readList(body, Wire::readVarInt).iterator();
       getQueueCounts(groupId)
           .keySet()
           .forEach(topicId -> movedSubscriptionCountsByTopicId.put(topicId, counts.next()));

@@ -76,7 +76,8 @@ final class Colocation {
    * planned to move there. No move may be pending.
    */
   void alignTopic(LayoutEditor editor, String name, LayoutEditor.QueueIdSource ids) {
-    editor.splitQueues(name, segmentStarts, ids);
+    // Children of equal width share a range, which the second call cuts without opening a queue.
+    editor.splitQueues(name, segmentStarts, ids).splitQueues(name, segmentStarts, ids);
     editor.assignRanges(
         name,
         range -> {

@@ -126,12 +126,14 @@ public final class RebalancePlanner {
     LoadModel model = new LoadModel(metadata, isColocated, loads);
     RebalancePlanner cautious = new RebalancePlanner(metadata, isColocated, model);
     cautious.balanceGroups(false);
-    if (cautious.getMaxLoad() <= 1 + TOLERANCE) {
-      return cautious;
+    RebalancePlanner best = cautious;
+    if (cautious.getMaxLoad() > 1 + TOLERANCE) {
+      RebalancePlanner forced = new RebalancePlanner(metadata, isColocated, model);
+      forced.balanceGroups(true);
+      best = forced.getMaxLoad() < cautious.getMaxLoad() - CUT_TOLERANCE ? forced : cautious;
     }
-    RebalancePlanner forced = new RebalancePlanner(metadata, isColocated, model);
-    forced.balanceGroups(true);
-    return forced.getMaxLoad() < cautious.getMaxLoad() - CUT_TOLERANCE ? forced : cautious;
+    best.divideMovedPieces();
+    return best;
   }
 
   /** Returns the plan in the form that {@link ShardPlacer#applyPlan} takes. */
@@ -370,6 +372,17 @@ public final class RebalancePlanner {
       piece.host = null;
     }
     piece.groupId = receiverId;
+  }
+
+  private void divideMovedPieces() {
+    for (Piece piece : List.copyOf(pieces)) {
+      if (piece.topicName.isEmpty() && piece.isMoved()) {
+        for (long start : HandoverUnits.listCuts(colocatedTopics, piece.hashes).reversed()) {
+          HashRange top = new HashRange(start, piece.hashes.end());
+          applyTransfer(new Transfer(piece, top, getLoad(piece.shard, top)), piece.groupId);
+        }
+      }
+    }
   }
 
   private double getLoad(Shard shard, HashRange hashes) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.PomeloClient;
-import io.pomelo.grpctests.GrpcTarget;
 import io.pomelo.grpctests.StockClients;
 import io.pomelo.grpctests.latest.GrowthHistory.Anomaly;
 import io.pomelo.grpctests.latest.GrowthHistory.Call;
@@ -14,7 +13,6 @@ import io.pomelo.grpctests.latest.GrowthHistory.Expectation;
 import io.pomelo.grpctests.latest.GrowthHistory.Send;
 import io.pomelo.peers.rocketmq.RocketMqAdmin;
 import io.pomelo.peers.rocketmq.RocketMqClients;
-import io.pomelo.server.cluster.LocalCluster;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -57,19 +55,19 @@ final class GrowthConsumers implements AutoCloseable {
   static final List<String> GROUPS =
       List.of(NATIVE, READER, FAILING, RESET, UNORDERED, REMOTING, CONCURRENT, GRPC);
 
-  private final LocalCluster cluster;
+  private final ClientAddresses addresses;
   private final GrowthHistory history;
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final Map<String, Long> firstFailureTimesMs = new ConcurrentHashMap<>();
   private volatile boolean acceptsDeadLetters;
 
-  GrowthConsumers(LocalCluster cluster, GrowthHistory history) {
-    this.cluster = cluster;
+  GrowthConsumers(ClientAddresses addresses, GrowthHistory history) {
+    this.addresses = addresses;
     this.history = history;
   }
 
   void startGroups() throws Exception {
-    try (RocketMqAdmin admin = new RocketMqAdmin(GrpcTarget.listAddresses(cluster))) {
+    try (RocketMqAdmin admin = new RocketMqAdmin(addresses.rocketMqAddresses())) {
       StockClients.awaitAssertion(
           () -> assertThatNoException().isThrownBy(() -> admin.createGroup(GRPC, true, 16)));
     }
@@ -108,7 +106,7 @@ final class GrowthConsumers implements AutoCloseable {
   /** Records the calls under {@code group}, and fails those that {@code handler} rejects. */
   void startNativeMember(
       String group, Function<PomeloClient, ConsumerBuilder> builder, Predicate<Send> handler) {
-    PomeloClient client = PomeloClient.builder().servers(cluster.getServers()).build();
+    PomeloClient client = PomeloClient.builder().servers(addresses.servers()).build();
     String member = addMember(client::close);
     var _ =
         builder
@@ -137,7 +135,7 @@ final class GrowthConsumers implements AutoCloseable {
 
   private void startRemotingMember(String group) throws Exception {
     DefaultMQPushConsumer consumer = new DefaultMQPushConsumer(group);
-    GrowthProducers.configureRemotingClient(consumer, cluster);
+    GrowthProducers.configureRemotingClient(consumer, addresses);
     consumer.setPullTimeDelayMillsWhenException(200);
     consumer.setConsumeFromWhere(ConsumeFromWhere.CONSUME_FROM_FIRST_OFFSET);
     consumer.setConsumeThreadMin(8);
@@ -182,7 +180,7 @@ final class GrowthConsumers implements AutoCloseable {
         ClientServiceProvider.loadService()
             .newPushConsumerBuilder()
             .setClientConfiguration(
-                new StockClients(GrpcTarget.listAddresses(cluster)).configuration.build())
+                new StockClients(addresses.rocketMqAddresses()).configuration.build())
             .setConsumerGroup(GRPC)
             .setSubscriptionExpressions(
                 TOPICS.stream()

@@ -10,13 +10,11 @@ import io.pomelo.client.SendResult;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
-import io.pomelo.grpctests.GrpcTarget;
 import io.pomelo.grpctests.StockClients;
 import io.pomelo.grpctests.latest.GrowthHistory.Anomaly;
 import io.pomelo.grpctests.latest.GrowthHistory.Expectation;
 import io.pomelo.grpctests.latest.GrowthHistory.Send;
 import io.pomelo.peers.rocketmq.RocketMqClients;
-import io.pomelo.server.cluster.LocalCluster;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -83,9 +81,9 @@ final class GrowthProducers implements AutoCloseable {
   private final List<Future<?>> tasks = new CopyOnWriteArrayList<>();
   private volatile boolean isSending = true;
 
-  GrowthProducers(LocalCluster cluster, GrowthHistory history) throws Exception {
+  GrowthProducers(ClientAddresses addresses, GrowthHistory history) throws Exception {
     this.history = history;
-    client = PomeloClient.builder().servers(cluster.getServers()).build();
+    client = PomeloClient.builder().servers(addresses.servers()).build();
     nativeProducer =
         client.newTransactionProducer(
             "native",
@@ -99,7 +97,7 @@ final class GrowthProducers implements AutoCloseable {
                             || System.currentTimeMillis() - check.preparedAtMs() < 15_000
                         ? TransactionState.UNKNOWN
                         : TransactionState.ROLLED_BACK));
-    configureRemotingClient(remotingProducer, cluster);
+    configureRemotingClient(remotingProducer, addresses);
     remotingProducer.setSendMsgTimeout(10_000);
     remotingProducer.setTransactionListener(new CheckListener());
     remotingProducer.start();
@@ -107,7 +105,7 @@ final class GrowthProducers implements AutoCloseable {
         ClientServiceProvider.loadService()
             .newProducerBuilder()
             .setClientConfiguration(
-                new StockClients(GrpcTarget.listAddresses(cluster)).configuration.build())
+                new StockClients(addresses.rocketMqAddresses()).configuration.build())
             .setTopics(TOPICS.toArray(String[]::new))
             .setTransactionChecker(
                 message ->
@@ -125,8 +123,8 @@ final class GrowthProducers implements AutoCloseable {
   }
 
   /** Applies the settings that docs/developers/rocketmq.md recommends. */
-  static void configureRemotingClient(ClientConfig client, LocalCluster cluster) {
-    client.setNamesrvAddr(GrpcTarget.listAddresses(cluster).replace(',', ';'));
+  static void configureRemotingClient(ClientConfig client, ClientAddresses addresses) {
+    client.setNamesrvAddr(addresses.rocketMqAddresses().replace(',', ';'));
     client.setInstanceName(UUID.randomUUID().toString());
     client.setPollNameServerInterval(1000);
     client.setHeartbeatBrokerInterval(1000);

@@ -31,14 +31,20 @@ import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.server.admin.NodeState;
 import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.cluster.LocalRegions;
+import io.pomelo.server.layout.ClusterLayout;
 import io.pomelo.server.layout.FreePorts;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -53,6 +59,11 @@ final class GrowthRun implements AutoCloseable {
   private static final String OFFLINE = "offline";
   private static final String REPLAY = "replay";
 
+  /** A fault or a lost lease permits the other anomalies. The run prints them all. */
+  static final Set<Anomaly> VIOLATIONS =
+      EnumSet.complementOf(
+          EnumSet.of(Anomaly.DUPLICATE, Anomaly.FAILED_REQUEST, Anomaly.LATE_TIMER));
+
   enum Fault {
     NONE,
     KILL_SOURCE_LEADER,
@@ -63,13 +74,29 @@ final class GrowthRun implements AutoCloseable {
     PAUSE_SOURCE_LEADER,
     PAUSE_TARGET_LEADER,
     PAUSE_CONTROLLER_LEADER,
-    PARTITION_GROUPS
+    /** Needs {@link Extension#PARTITION_PROXY}. */
+    PARTITION_GROUPS,
+    /** Kills it, and waits until {@link Extension#SPARE} has its replica. */
+    REPLACE_TARGET_LEADER,
+    /** Needs {@link Extension#STANDBY}. */
+    SWITCH_OVER
+  }
+
+  /** What the cluster has besides its broker groups. */
+  enum Extension {
+    NONE,
+    PARTITION_PROXY,
+    SPARE,
+    STANDBY
   }
 
   final GrowthHistory history = new GrowthHistory();
   final LocalCluster cluster;
   final AdminClient admin;
 
+  private final Path directory;
+  private final LocalRegions regions;
+  private final ClientAddresses addresses;
   private final Random random;
   private final GroupPartitionProxy proxy;
   private final PomeloClient client;
@@ -79,12 +106,14 @@ final class GrowthRun implements AutoCloseable {
   private boolean hasInjectedFault;
   private volatile boolean isInspecting = true;
 
-  /** Only a run with {@code hasProxy} can inject {@link Fault#PARTITION_GROUPS}. */
-  GrowthRun(Path directory, int groupCount, long seed, boolean hasProxy) throws Exception {
+  GrowthRun(Path directory, int groupCount, long seed, Extension extension) throws Exception {
+    boolean hasProxy = extension == Extension.PARTITION_PROXY;
+    this.directory = directory;
     random = new Random(seed);
     var builder =
         GrpcTarget.buildCluster(directory)
             .groupCount(groupCount)
+            .spareCount(extension == Extension.SPARE ? 1 : 0)
             .basePort(FreePorts.findBasePort(120))
             .diskBudget(512L << 20)
             .threadCount(1)
@@ -92,9 +121,21 @@ final class GrowthRun implements AutoCloseable {
     cluster = (hasProxy ? builder.listenHost(GroupPartitionProxy.LISTEN_HOST) : builder).build();
     proxy = hasProxy ? new GroupPartitionProxy(cluster) : null;
     cluster.startNodes();
-    client = PomeloClient.builder().servers(cluster.getServers()).build();
+    regions = new LocalRegions(directory, /* detached= */ false);
+    addresses =
+        ClientAddresses.of(
+            extension == Extension.STANDBY ? List.of(cluster, startStandby()) : List.of(cluster));
+    client = PomeloClient.builder().servers(addresses.servers()).build();
     admin = client.newAdminClient();
-    consumers = new GrowthConsumers(cluster, history);
+    consumers = new GrowthConsumers(addresses, history);
+  }
+
+  private LocalCluster startStandby() throws Exception {
+    regions.addStandby(
+        FreePorts.findBasePort(cluster.getNodeCount() * ClusterLayout.PORTS_PER_NODE)
+            - cluster.getConfigs().getFirst().clientAddress().port());
+    regions.createAdmin().awaitCopies(TIMEOUT);
+    return regions.openSecondRegion();
   }
 
   /** The backlog and as many distant timers make each move last long enough to be interrupted. */
@@ -105,7 +146,7 @@ final class GrowthRun implements AutoCloseable {
     admin.createTopic(BACKLOG_TOPIC, 4);
     client.newConsumer(OFFLINE).topics(BACKLOG_TOPIC).start(_ -> {}).close();
     consumers.startGroups();
-    producers = new GrowthProducers(cluster, history);
+    producers = new GrowthProducers(addresses, history);
     producers.storePendingMessages();
     producers.storeBacklog(BACKLOG_TOPIC, backlogCount, 0);
     producers.storeBacklog(
@@ -154,6 +195,10 @@ final class GrowthRun implements AutoCloseable {
     history.logEvent("group " + groupId + " is removed");
   }
 
+  boolean hasInjectedFault() {
+    return hasInjectedFault;
+  }
+
   /** Ends the load, and returns the history once every promise has been checked. */
   GrowthHistory checkPromises() throws Exception {
     isInspecting = false;
@@ -189,7 +234,7 @@ final class GrowthRun implements AutoCloseable {
   @Override
   public void close() throws IOException {
     isInspecting = false;
-    try (cluster;
+    try (Closeable _ = () -> LocalCluster.stopCluster(directory);
         proxy;
         client;
         consumers) {
@@ -224,10 +269,10 @@ final class GrowthRun implements AutoCloseable {
   private void injectFault(Fault fault, MoveProgress move) throws Exception {
     List<Integer> nodeIds =
         switch (fault) {
-          case NONE, PARTITION_GROUPS -> List.of();
+          case NONE, PARTITION_GROUPS, SWITCH_OVER -> List.of();
           case KILL_SOURCE_LEADER, PAUSE_SOURCE_LEADER ->
               List.of(cluster.awaitLeader(move.sourceGroupId()));
-          case KILL_TARGET_LEADER, PAUSE_TARGET_LEADER ->
+          case KILL_TARGET_LEADER, PAUSE_TARGET_LEADER, REPLACE_TARGET_LEADER ->
               List.of(cluster.awaitLeader(move.targetGroupId()));
           case KILL_SOURCE_GROUP -> listNodeIds(move.sourceGroupId());
           case KILL_TARGET_GROUP -> listNodeIds(move.targetGroupId());
@@ -242,6 +287,15 @@ final class GrowthRun implements AutoCloseable {
     history.logEvent("%s of %s for %d ms during %s".formatted(fault, nodeIds, durationMs, move));
     switch (fault) {
       case NONE -> {}
+      case SWITCH_OVER ->
+          Awaitility.await()
+              .atMost(TIMEOUT)
+              .pollInSameThread()
+              .dontCatchUncaughtExceptions()
+              // It is refused while the standby lags.
+              .ignoreException(PomeloException.class)
+              .untilAsserted(() -> regions.createAdmin().switchOver(TIMEOUT));
+      case REPLACE_TARGET_LEADER -> replaceNode(nodeIds.getFirst(), move.targetGroupId());
       case PARTITION_GROUPS -> {
         proxy.startPartition();
         GrowthProducers.sleepMs(durationMs);
@@ -258,6 +312,17 @@ final class GrowthRun implements AutoCloseable {
         cluster.restartNodes(nodeIds);
       }
     }
+  }
+
+  private void replaceNode(int nodeId, int groupId) throws IOException {
+    retryCall(() -> admin.getCluster().changeSettings(Map.of("replacement-delay", "2s")));
+    cluster.killNode(nodeId);
+    waitUntil(
+        "the spare's vote in group " + groupId,
+        () -> {
+          NodeState spare = cluster.getNodeStates().getLast();
+          return Objects.equals(spare.groupId(), groupId) && spare.role() != NodeRole.LEARNER;
+        });
   }
 
   private List<Integer> listNodeIds(int groupId) {

@@ -1,6 +1,5 @@
 package io.pomelo.server.cluster;
 
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Units;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
@@ -9,11 +8,11 @@ import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.ReplicaSummary;
 import io.pomelo.server.NodeDirectory;
 import io.pomelo.server.admin.ClusterBootstrap;
-import io.pomelo.server.admin.ClusterView;
 import io.pomelo.server.admin.ConfirmationWait;
 import io.pomelo.server.admin.NodeClient;
 import io.pomelo.server.admin.NodeConnector;
 import io.pomelo.server.admin.NodeState;
+import io.pomelo.server.admin.UpgradeFinalization;
 import io.pomelo.server.config.ConfigurationException;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
@@ -55,7 +54,6 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class LocalCluster implements AutoCloseable {
-  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final Duration GROUP_CHANGE_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -307,7 +305,7 @@ public final class LocalCluster implements AutoCloseable {
             .orElseThrow();
     if (lastCreatedId == configs.size() - 1
         || ClusterExtension.listCompleteNodes(configs).size() < configs.size()) {
-      ClusterExtension.writeGroups(directory, hosts, groupCount);
+      ClusterExtension.writeGroups(directory, hosts, groupCount, this::checkFinalized);
       loadAddedNodes();
     }
     return IntStream.range(lastCreatedId + 1, configs.size()).boxed().toList();
@@ -324,20 +322,17 @@ public final class LocalCluster implements AutoCloseable {
         listLocalHosts().stream()
             .map(host -> zone == null ? host : new ClusterHost(host.name(), zone))
             .toList();
-    // Release 0.3.0 cannot read a spare's node.yaml, so none is written while a rollback is
-    // possible.
-    Retries.runWithRetries(
-        ELECTION_TIMEOUT,
-        () ->
-            ClusterView.fetchView(connector, listAddresses(listNodeIds()))
-                .checkControllerVersion("a spare", FormatVersion.V4));
     List<Integer> nodeIds =
-        ClusterExtension.writeSpares(directory, hosts, spareCount).stream()
+        ClusterExtension.writeSpares(directory, hosts, spareCount, this::checkFinalized).stream()
             .map(NodeConfig::nodeId)
             .toList();
     loadAddedNodes();
     registerNodes(nodeIds);
     return listAddresses(nodeIds);
+  }
+
+  private void checkFinalized(String feature) throws IOException {
+    UpgradeFinalization.checkFinalized(connector, listAddresses(listNodeIds()), feature);
   }
 
   private List<ClusterHost> listLocalHosts() {

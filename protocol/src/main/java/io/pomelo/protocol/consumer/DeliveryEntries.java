@@ -22,6 +22,7 @@ public final class DeliveryEntries {
   public static final int GAP_SIZE = Long.BYTES + Integer.BYTES + Long.BYTES;
 
   private static final int NO_RECORD = -1;
+  private static final int RANK_QUEUE_ID = -1;
 
   private final ByteBuf source;
   private int queueId;
@@ -42,6 +43,25 @@ public final class DeliveryEntries {
 
   public static void writeGap(ByteBuf target, int queueId, long startOffset, long endOffset) {
     target.writeLong(~startOffset).writeInt(queueId).writeLong(endOffset);
+  }
+
+  /** Writes a rank, in the form of a gap. It must precede all entries. */
+  public static void writeRank(ByteBuf target, long rank) {
+    writeGap(target, RANK_QUEUE_ID, 0, rank);
+  }
+
+  /**
+   * Consumes the rank of a FETCH response, or returns 0 if it has none. A reader that fetches the
+   * queue with the lowest rank next reads the archive sequentially.
+   */
+  public static long readRank(ByteBuf source) {
+    int index = source.readerIndex();
+    if (source.readableBytes() < GAP_SIZE
+        || source.getLong(index) >= 0
+        || source.getInt(index + Long.BYTES) != RANK_QUEUE_ID) {
+      return 0;
+    }
+    return source.skipBytes(GAP_SIZE - Long.BYTES).readLong();
   }
 
   /** Moves to the next entry, or returns false if there is none. */

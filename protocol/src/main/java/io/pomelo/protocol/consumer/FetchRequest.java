@@ -44,6 +44,12 @@ public record FetchRequest(
    */
   public static final int ALL_COPIES_EPOCH = 1;
 
+  /**
+   * With {@link #NO_MEMBERSHIP}, this epoch lets a response from the archive begin with a
+   * {@linkplain DeliveryEntries#readRank rank}.
+   */
+  public static final int RANKED_EPOCH = 2;
+
   public FetchRequest(
       long membershipId,
       int epoch,
@@ -58,6 +64,11 @@ public record FetchRequest(
   public FetchRequest withHashRange(HashRange range) {
     return new FetchRequest(
         membershipId, epoch, queueId, startOffset, endOffset, keyHash, maxBytes, range);
+  }
+
+  public FetchRequest withEpoch(int newEpoch) {
+    return new FetchRequest(
+        membershipId, newEpoch, queueId, startOffset, endOffset, keyHash, maxBytes, hashRange);
   }
 
   /** Returns a request for all messages from {@code startOffset}, without a consumer group. */

@@ -9,9 +9,10 @@ import io.pomelo.protocol.Wire;
  * The response is a list of {@link NeededHistory}.
  *
  * @param metadataVersion one in which the moves are published that the sender asks about
+ * @param awaitsStandby whether the response waits until the group's standby needs no more either
  */
-public record ListNeededHistoryRequest(int sourceGroupId, long metadataVersion)
-    implements Encodable {
+public record ListNeededHistoryRequest(
+    int sourceGroupId, long metadataVersion, boolean awaitsStandby) implements Encodable {
   /** The history from {@code startOffset} on is needed. */
   public record NeededHistory(HistoryId id, long startOffset) implements Encodable {
     public static NeededHistory decode(ByteBuf source) {
@@ -26,12 +27,14 @@ public record ListNeededHistoryRequest(int sourceGroupId, long metadataVersion)
   }
 
   public static ListNeededHistoryRequest decode(ByteBuf source) {
-    return new ListNeededHistoryRequest(Wire.readVarInt(source), Wire.readVarLong(source));
+    return new ListNeededHistoryRequest(
+        Wire.readVarInt(source), Wire.readVarLong(source), source.readBoolean());
   }
 
   @Override
   public void encode(ByteBuf target) {
     Wire.writeVarInt(target, sourceGroupId);
     Wire.writeVarLong(target, metadataVersion);
+    target.writeBoolean(awaitsStandby);
   }
 }

@@ -611,6 +611,18 @@ public final class ClusterMetadata implements Encodable {
                 version + 1));
   }
 
+  /**
+   * Returns the next version, which has exactly these {@linkplain AnnouncedQueues#formatValue
+   * announcements}, or throws LIMIT_EXCEEDED.
+   */
+  public ClusterMetadata replaceAnnouncements(Map<String, String> valuesByTopic) {
+    Map<String, String> existing = new HashMap<>(valuesByTopic);
+    existing.keySet().removeIf(name -> findTopic(name) == null);
+    return changeLayouts(List.of())
+        .withAttributes(
+            attributes.replaceAttribute(AnnouncedQueues.ATTRIBUTE, existing, version + 1));
+  }
+
   /** Returns the next version, which has exactly {@code newCredentials}. */
   public ClusterMetadata changeCredentials(List<StoredCredential> newCredentials) {
     return new ClusterMetadata(

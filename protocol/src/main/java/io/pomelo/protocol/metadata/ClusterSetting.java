@@ -5,6 +5,8 @@ import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Units;
 import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
@@ -16,6 +18,10 @@ public enum ClusterSetting {
       "5m",
       "How long a node is missing before its replicas are rebuilt elsewhere, or never.",
       text -> text.equals(ClusterSetting.NEVER) ? text : normalizeDuration(text)),
+  REPLACEMENT_PAUSED_UNTIL(
+      "",
+      "The time until which no node is replaced. 'cluster restart' sets it while it runs.",
+      ClusterSetting::normalizeTime),
   MAX_CONCURRENT_REPLACEMENTS(
       "2",
       "The number of replicas that are rebuilt at once.",
@@ -24,10 +30,18 @@ public enum ClusterSetting {
       "20",
       "The share of missing nodes above which none is replaced; 100 also replaces a whole zone.",
       text -> normalizeInteger(text, 0, 100)),
+  SPARE_REUSE(
+      "same-group",
+      "Which broker groups a replaced node may join: same-group, or any-group if no client is of release 0.3 or of RocketMQ before 4.9.5.",
+      ClusterSetting::normalizeSpareReuse),
   REBUILD_RATE(
       "128MiB",
       "The bytes per second that one rebuilt replica copies.",
       ClusterSetting::normalizeRate),
+  SPLIT_DELAY(
+      "35s",
+      "How long a split of a topic with Remoting consumers waits for their route queries, or 0s.",
+      text -> Units.parseDuration(text).isZero() ? "0s" : normalizeDuration(text)),
   LEADER_ZONE("", "The zone whose nodes lead the broker groups.", ClusterSetting::normalizeZone),
   LOG_LEVEL(
       "",
@@ -45,6 +59,13 @@ public enum ClusterSetting {
 
   /** The value of {@link #REPLACEMENT_DELAY} that turns replacement off. */
   public static final String NEVER = "never";
+
+  /**
+   * The value of {@link #SPARE_REUSE} that lets a replaced node serve as a spare of every group. It
+   * is off by default, because an older client does not name the group that it expects at an
+   * address, and reaches the wrong one if its metadata is outdated. See journal/self-healing.md.
+   */
+  public static final String ANY_GROUP = "any-group";
 
   /** Leaves a connection for one address, or one credential, under its share of a limit. */
   private static final int MIN_CONNECTION_LIMIT = 4;
@@ -146,12 +167,29 @@ public enum ClusterSetting {
     return Integer.toString(parseInteger(text, minimum, maximum));
   }
 
+  private static String normalizeSpareReuse(String text) {
+    if (!text.equals(ANY_GROUP) && !text.equals(SPARE_REUSE.defaultValue)) {
+      throw new IllegalArgumentException(
+          "'%s' must be %s or %s".formatted(text, SPARE_REUSE.defaultValue, ANY_GROUP));
+    }
+    return text;
+  }
+
   private static String normalizeConnectionLimit(String text) {
     return Integer.toString(parseConnectionLimit(text));
   }
 
   private static String normalizeDuration(String text) {
     return Units.formatDuration(parseInterval(text));
+  }
+
+  private static String normalizeTime(String text) {
+    try {
+      return OffsetDateTime.parse(text).toInstant().toString();
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(
+          "'" + text + "' must be a time with its offset, such as 2027-01-31T22:00Z", e);
+    }
   }
 
   private static String normalizeRate(String text) {

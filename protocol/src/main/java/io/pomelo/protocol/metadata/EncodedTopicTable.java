@@ -23,7 +23,7 @@ final class EncodedTopicTable implements TopicTable {
   static final EncodedTopicTable EMPTY =
       new EncodedTopicTable(new byte[0], new int[0], new int[1], new ConcurrentHashMap<>());
 
-  /** The topics, in the order of {@link #nameHashes}. */
+  /** The topics, in the order of {@link #nameHashes}. A decoded one may have only its name. */
   private final byte[] bytes;
 
   /** Ascending. Names may share a hash. */
@@ -64,8 +64,10 @@ final class EncodedTopicTable implements TopicTable {
   public Collection<TopicMetadata> getAllTopics() {
     if (decodedTopics.size() < nameHashes.length) {
       IntStream.range(0, nameHashes.length)
-          .mapToObj(this::decodeTopic)
-          .forEach(topic -> decodedTopics.putIfAbsent(topic.name(), topic));
+          .forEach(
+              index ->
+                  decodedTopics.computeIfAbsent(
+                      TopicMetadata.decodeName(wrapTopic(index)), name -> decodeTopic(index)));
     }
     return decodedTopics.values();
   }
@@ -124,9 +126,13 @@ final class EncodedTopicTable implements TopicTable {
       } else {
         TopicMetadata topic = addedTopics.get(addedIndex++);
         newHashes[index] = topic.name().hashCode();
-        topic.encode(target);
-        Wire.writeVarLong(target, topic.config().minRetentionMs());
-        topic.encodeShardIds(target);
+        if (newDecodedTopics.containsKey(topic.name())) {
+          topic.encodeName(target);
+        } else {
+          topic.encode(target);
+          Wire.writeVarLong(target, topic.config().minRetentionMs());
+          topic.encodeShardIds(target);
+        }
       }
       newOffsets[index + 1] = target.writerIndex();
     }

@@ -379,25 +379,16 @@ public final class LayoutEditor {
 
   /** Returns the topics of {@code move} that {@code topics} has, with the target's ranges. */
   static Map<String, TopicMetadata> moveTopics(ShardMove move, TopicFinder topics) {
-    Map<String, Map<QueueRange, QueueRange>> rangesByTopic = new HashMap<>();
+    Map<String, List<QueueMapping>> mappingsByTopic = new HashMap<>();
     for (QueueMapping mapping : move.mappings()) {
-      rangesByTopic
-          .computeIfAbsent(mapping.topicName(), name -> new HashMap<>())
-          .put(mapping.sourceRange(), move.getTargetRange(mapping));
+      mappingsByTopic.computeIfAbsent(mapping.topicName(), name -> new ArrayList<>()).add(mapping);
     }
     Map<String, TopicMetadata> moved = new HashMap<>();
-    rangesByTopic.forEach(
-        (name, targetRanges) -> {
+    mappingsByTopic.forEach(
+        (name, mappings) -> {
           TopicMetadata topic = topics.findTopic(name);
           if (topic != null) {
-            moved.put(
-                name,
-                topic.withAllRanges(
-                    topic.version(),
-                    Math.max(topic.layoutVersion(), move.moveId()),
-                    topic.listAllRanges().stream()
-                        .map(range -> targetRanges.getOrDefault(range, range))
-                        .toList()));
+            moved.put(name, topic.applyMappings(move, mappings));
           }
         });
     return moved;

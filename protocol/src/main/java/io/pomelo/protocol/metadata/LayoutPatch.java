@@ -60,6 +60,9 @@ public record LayoutPatch(
     }
 
     private TopicMetadata applyTo(TopicMetadata topic) {
+      if (ranges.isEmpty()) {
+        return topic.withRanges(version, layoutVersion, topic.queueRanges());
+      }
       NavigableMap<Long, QueueRange> rangesByStart = new TreeMap<>();
       topic.queueRanges().forEach(range -> rangesByStart.put(range.hashRange().start(), range));
       for (QueueRange range : ranges) {
@@ -208,6 +211,9 @@ public record LayoutPatch(
   }
 
   private static <T> List<T> listAdded(List<T> previous, List<T> next) {
+    if (previous.equals(next)) {
+      return List.of();
+    }
     Set<T> known = Set.copyOf(previous);
     return next.stream().filter(entry -> !known.contains(entry)).toList();
   }

@@ -15,6 +15,7 @@ public sealed interface MetadataChangeRequest extends Encodable
         AddSpareRequest,
         RemoveSpareRequest,
         ChangeSettingsRequest,
+        PauseSubscriptionsRequest,
         RebalanceRequest,
         OperationRequest,
         AbandonGroupsRequest,

@@ -7,6 +7,7 @@ import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.Wire;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -50,11 +51,35 @@ public record TopicAttributes(long version, Map<String, Map<String, String>> val
     values.values().removeIf(String::isEmpty);
     TopicAttributes changed = replaceValues(topic, values, newVersion);
     if (!changes.isEmpty()) {
-      checkSize(
-          "size of the topic's attributes", target -> writeValues(target, values), MAX_TOPIC_BYTES);
-      checkSize("size of all topic attributes", changed, MAX_TABLE_BYTES);
+      changed.checkSizes(Set.of(topic));
     }
     return changed;
+  }
+
+  /** Returns the table in which exactly the topics of {@code newValues} have {@code name}. */
+  TopicAttributes replaceAttribute(String name, Map<String, String> newValues, long newVersion) {
+    Map<String, Map<String, String>> table = new HashMap<>(valuesByTopic);
+    newValues.keySet().forEach(topic -> table.putIfAbsent(topic, Map.of()));
+    table.replaceAll(
+        (topic, previous) -> {
+          Map<String, String> values = new HashMap<>(previous);
+          values.compute(name, (key, value) -> newValues.get(topic));
+          return Map.copyOf(values);
+        });
+    table.values().removeIf(Map::isEmpty);
+    TopicAttributes changed = new TopicAttributes(newVersion, Map.copyOf(table));
+    changed.checkSizes(newValues.keySet());
+    return changed;
+  }
+
+  private void checkSizes(Set<String> changedTopics) {
+    for (String topic : changedTopics) {
+      checkSize(
+          "size of the topic's attributes",
+          target -> writeValues(target, getValues(topic)),
+          MAX_TOPIC_BYTES);
+    }
+    checkSize("size of all topic attributes", this, MAX_TABLE_BYTES);
   }
 
   TopicAttributes replaceValues(String topic, Map<String, String> values, long newVersion) {

@@ -5,11 +5,13 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Wire;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -95,10 +97,15 @@ public record TopicMetadata(
     return Wire.readString(source);
   }
 
-  @Override
-  public void encode(ByteBuf target) {
+  /** Writes the prefix of {@link #encode} that {@link #decodeName} reads. */
+  void encodeName(ByteBuf target) {
     Wire.writeVarInt(target, topicId);
     Wire.writeString(target, name);
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    encodeName(target);
     config.encode(target);
     Wire.writeVarLong(target, version);
     Wire.writeVarLong(target, layoutVersion);
@@ -126,7 +133,25 @@ public record TopicMetadata(
    * QueueRange#getQueueId} then gives the queue.
    */
   public QueueRange routeKey(long keyHash) {
-    long routingHash = KeyHash.getRoutingHash(keyHash);
+    return queueRanges.get(findRangeIndex(KeyHash.getRoutingHash(keyHash)));
+  }
+
+  /** Returns the open ranges that {@code next}, a later version of this topic, lacks. */
+  public List<QueueRange> listRangesReplacedIn(TopicMetadata next) {
+    List<QueueRange> replaced = new ArrayList<>();
+    int nextIndex = 0;
+    for (QueueRange range : queueRanges) {
+      while (next.queueRanges.get(nextIndex).hashRange().end() <= range.hashRange().start()) {
+        nextIndex++;
+      }
+      if (!range.equals(next.queueRanges.get(nextIndex))) {
+        replaced.add(range);
+      }
+    }
+    return replaced;
+  }
+
+  private int findRangeIndex(long routingHash) {
     int low = 0;
     int high = queueRanges.size() - 1;
     while (low < high) {
@@ -137,7 +162,7 @@ public record TopicMetadata(
         high = middle;
       }
     }
-    return queueRanges.get(low);
+    return low;
   }
 
   /** Returns whether a split or a move has followed metadata version {@code knownVersion}. */
@@ -159,15 +184,27 @@ public record TopicMetadata(
 
   /** Returns the open and sealed ranges in group {@code groupId}, by index. */
   public List<QueueRange> listRanges(int groupId) {
-    return listAllRanges().stream()
-        .filter(range -> range.groupId() == groupId)
-        .sorted(Comparator.comparingInt(QueueRange::firstIndex))
-        .toList();
+    List<QueueRange> ranges = new ArrayList<>();
+    for (QueueRange range : listAllRanges()) {
+      if (range.groupId() == groupId) {
+        ranges.add(range);
+      }
+    }
+    ranges.sort(Comparator.comparingInt(QueueRange::firstIndex));
+    return Collections.unmodifiableList(ranges);
   }
 
   /** Returns the ids of the groups that have an open or a sealed queue, in ascending order. */
   public List<Integer> listGroupIds() {
-    return listAllRanges().stream().map(QueueRange::groupId).distinct().sorted().toList();
+    Set<Integer> groupIds = new TreeSet<>();
+    int lastGroupId = -1;
+    for (QueueRange range : listAllRanges()) {
+      if (range.groupId() != lastGroupId) {
+        lastGroupId = range.groupId();
+        groupIds.add(lastGroupId);
+      }
+    }
+    return List.copyOf(groupIds);
   }
 
   /** Returns a new list of all open and sealed queues, by index. */
@@ -252,6 +289,30 @@ public record TopicMetadata(
   TopicMetadata withRanges(long newVersion, long newLayoutVersion, List<QueueRange> ranges) {
     return new TopicMetadata(
         topicId, name, config, newVersion, newLayoutVersion, ranges, sealedRanges, retiredNumbers);
+  }
+
+  /** Returns the topic with the target's ranges for those that {@code mappings} name. */
+  TopicMetadata applyMappings(ShardMove move, List<QueueMapping> mappings) {
+    List<QueueRange> open = new ArrayList<>(queueRanges);
+    List<QueueRange> sealed = new ArrayList<>(sealedRanges);
+    for (QueueMapping mapping : mappings) {
+      QueueRange source = mapping.sourceRange();
+      List<QueueRange> ranges = source.isSealed() ? sealed : open;
+      int index =
+          source.isSealed() ? sealed.indexOf(source) : findRangeIndex(source.hashRange().start());
+      if (index >= 0 && ranges.get(index).equals(source)) {
+        ranges.set(index, move.getTargetRange(mapping));
+      }
+    }
+    return new TopicMetadata(
+        topicId,
+        name,
+        config,
+        version,
+        Math.max(layoutVersion, move.moveId()),
+        open,
+        sealed,
+        retiredNumbers);
   }
 
   /** Returns the topic with {@code ranges}, which are its open and sealed ones in any order. */

@@ -15,6 +15,7 @@ import java.util.UUID;
  * @param isVoting whether that replica is complete, and a voter
  * @param voterIds empty unless the replica leads its group, and its membership is committed
  * @param silences those of the other members, under the same condition
+ * @param diskStallMs how long the replica's log entries have waited without any becoming durable
  */
 public record NodeReport(
     NodeProfile profile,
@@ -24,7 +25,8 @@ public record NodeReport(
     boolean isVoting,
     List<Integer> voterIds,
     List<Silence> silences,
-    int maxFormatVersion)
+    int maxFormatVersion,
+    long diskStallMs)
     implements Encodable {
 
   /** How long a member has not responded to the leader of its group. */
@@ -49,7 +51,8 @@ public record NodeReport(
         source.readBoolean(),
         Wire.readList(source, Wire::readVarInt),
         Wire.readList(source, Silence::decode),
-        source.readUnsignedByte());
+        source.readUnsignedByte(),
+        source.readLong());
   }
 
   @Override
@@ -60,7 +63,7 @@ public record NodeReport(
     target.writeInt(groupId).writeBoolean(isVoting);
     Wire.writeList(target, voterIds, Wire::writeVarInt);
     Wire.writeList(target, silences);
-    target.writeByte(maxFormatVersion);
+    target.writeByte(maxFormatVersion).writeLong(diskStallMs);
   }
 
   public boolean isLeader() {

@@ -52,7 +52,12 @@ public record SendAttempt(
     /**
      * Like TRACKED, and the client has answered a probe after the attempt was refused as overtaken.
      */
-    VERIFIED
+    VERIFIED,
+    /**
+     * Like TRACKED, and an earlier attempt of the same connection and order scope has no result
+     * yet. If that one is refused as overtaken, so is this one.
+     */
+    PIPELINED
   }
 
   /**
@@ -71,6 +76,20 @@ public record SendAttempt(
 
   public boolean isTracked() {
     return tracking != Tracking.NONE;
+  }
+
+  /** Returns whether a refusal as overtaken leads to a probe of the client. */
+  public boolean isVerifiable() {
+    return tracking == Tracking.TRACKED || tracking == Tracking.PIPELINED;
+  }
+
+  /** Returns {@link Timing#NO_ORDER_SCOPE} if the attempt has none. */
+  public long getOrderScopeId() {
+    return timing == null ? Timing.NO_ORDER_SCOPE : timing.orderScopeId;
+  }
+
+  public SendAttempt toPipelined() {
+    return new SendAttempt(callId, bornAtMs, timing, hasGeneratedId, Tracking.PIPELINED, identity);
   }
 
   /** Returns this attempt after its client has answered a probe, with {@code newTiming}. */
@@ -166,7 +185,7 @@ public record SendAttempt(
     int flags = source.readUnsignedByte();
     int idKind = flags & ID_KIND_MASK;
     int trackingIndex = flags >> TRACKING_SHIFT & TRACKING_MASK;
-    if (flags >= 2 * HAS_IDENTITY || idKind > GENERATED_ID || trackingIndex >= TRACKINGS.size()) {
+    if (flags >= 2 * HAS_IDENTITY || idKind > GENERATED_ID) {
       throw Wire.newMalformedException("attempt flags " + flags + " are invalid");
     }
     return new SendAttempt(

@@ -21,8 +21,11 @@ class ClusterSettingTest {
           """
       replacement-delay   | 90 S                 | 90s
       Replacement-Delay   | NEVER                | never
+      replacement-paused-until | 2027-01-31T23:00+01:00 | 2027-01-31T22:00:00Z
+      split-delay         | 0 ms                 | 0s
       rebuild-rate        | 64mib/s              | 64MiB
       max-missing-percent | 007                  | 7
+      spare-reuse         | Any-Group            | any-group
       leader-zone         | EU-West              | eu-west
       leader-zone         | none                 | ''
       log-level           | WARN , raft = Debug  | warn,raft=debug
@@ -38,7 +41,9 @@ class ClusterSettingTest {
       textBlock =
           """
       replacement-delay           | 10      | replacement-delay: duration '10' must be
+      spare-reuse                 | true    | must be same-group or any-group
       replacement-delay           | 500ms   | must be from 1s to 366d
+      replacement-paused-until    | 22:00   | must be a time with its offset
       max-concurrent-replacements | 0       | must be an integer from 1 to 1000
       rebuild-rate                | 1KiB    | must be from 1MiB to 1TiB
       log-level                   | verbose | 'verbose' must be LEVEL or PACKAGE=LEVEL

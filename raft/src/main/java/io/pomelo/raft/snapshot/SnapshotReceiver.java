@@ -72,7 +72,12 @@ public final class SnapshotReceiver {
 
   private long lastLatencyMs;
 
+  /**
+   * A pause can let the leader delete entries that this log needs, so no other follows until a
+   * download without a pause has been installed.
+   */
   private boolean wasLogPaused;
+
   private boolean isDiscardingState;
 
   /**
@@ -171,6 +176,11 @@ public final class SnapshotReceiver {
         "{} deletes its old state, because the disk or its budget cannot also hold the snapshot",
         context.name());
     isDiscardingState = true;
+    if (download != null && download.offset == 0) {
+      // The probe has outlasted the pin of the checkpoint's own file, which is fetched first.
+      download = null;
+      nextRequestTimeMs = 0;
+    }
     Path directory = directories.allocatePath();
     new WriteQueue(executors, executors.background())
         .submitTask(
@@ -255,10 +265,6 @@ public final class SnapshotReceiver {
     private final SnapshotFiles files;
     private final long logStartPosition = log.getStartPosition();
 
-    /**
-     * A pause can let the leader delete entries that this log needs, so a second attempt makes
-     * none.
-     */
     private final boolean mayPauseLog = !wasLogPaused;
 
     private Phase phase = Phase.AWAITING_CHUNK;
@@ -271,7 +277,6 @@ public final class SnapshotReceiver {
     Download(int senderId, Manifest manifest) {
       this.senderId = senderId;
       this.manifest = manifest;
-      wasLogPaused = false;
       files =
           new SnapshotFiles(
               context.environment().fileSystem(), directories.allocatePath(), manifest.files());
@@ -367,6 +372,7 @@ public final class SnapshotReceiver {
 
     private void installFiles() {
       phase = Phase.INSTALLING;
+      wasLogPaused &= mayPauseLog;
       retryIntervalMs = RETRY_INTERVAL_MS;
       writes.submitTask(
           () -> directories.makeCurrent(files.getDirectory()),

@@ -13,6 +13,7 @@ import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.rocketmq.remoting.protocol.RemotingCommand;
 import org.apache.rocketmq.remoting.protocol.RequestCode;
@@ -25,6 +26,13 @@ import org.junit.jupiter.api.parallel.Isolated;
 /** The requests of a restarted broadcast consumer, after its topic has gained a broker group. */
 @Isolated
 class BroadcastSequenceTest extends Scenario {
+  /**
+   * Without them, a pull is that of a broadcast push consumer, which gets no message of a parent
+   * until it has started the children.
+   */
+  private static final Map<String, ?> PULL_CONSUMER_FIELDS =
+      Map.of("sysFlag", 4, "subscription", "*");
+
   private LocalCluster cluster;
   private PomeloClient client;
 
@@ -49,20 +57,24 @@ class BroadcastSequenceTest extends Scenario {
     awaitAssertion(
         () -> assertThat(client.newAdminClient().describeTopic(topic).listGroupIds()).contains(1));
     awaitAssertion(() -> client.newAdminClient().getGrowth().raiseQueueCount(topic, 4));
+    // The split may have given all messages of queue 1 to its child.
+    fillQueue(1);
     fillQueue(2);
     fillQueue(3);
 
     // This consumer has an offset in queue 0 only.
     RawClient consumer = connectConsumer(0);
-    pullQueue(consumer, 0, 0);
+    pullQueue(consumer, 0, 0, Map.of());
     for (int number = 1; number < 4; number++) {
-      RemotingCommand response = pullQueue(consumer, number, queryEnd(consumer, number));
+      RemotingCommand response = pullQueue(consumer, number, queryEnd(consumer, number), Map.of());
       assertThat(response.getExtFields())
           .as("start of queue %d", number)
           .containsEntry("nextBeginOffset", "0");
     }
     for (int number = 1; number < 4; number++) {
-      assertThat(hasMessage(consumer, number)).as("messages of queue %d", number).isTrue();
+      assertThat(hasMessage(consumer, number, Map.of()))
+          .as("messages of queue %d", number)
+          .isTrue();
     }
   }
 
@@ -78,7 +90,7 @@ class BroadcastSequenceTest extends Scenario {
                     .body("missed")
                     .deliverAt(Instant.now().minusSeconds(3000))
                     .build());
-            assertThat(hasMessage(observer, number)).isTrue();
+            assertThat(hasMessage(observer, number, PULL_CONSUMER_FIELDS)).isTrue();
           });
     }
   }
@@ -109,8 +121,10 @@ class BroadcastSequenceTest extends Scenario {
     return Long.parseLong(response.getExtFields().get("offset"));
   }
 
-  private RemotingCommand pullQueue(RawClient consumer, int number, long offset) throws Exception {
-    Map<String, ?> fields =
+  private RemotingCommand pullQueue(
+      RawClient consumer, int number, long offset, Map<String, ?> extraFields) throws Exception {
+    Map<String, Object> fields = new HashMap<>(extraFields);
+    fields.putAll(
         Map.of(
             "consumerGroup",
             group,
@@ -121,17 +135,21 @@ class BroadcastSequenceTest extends Scenario {
             "queueOffset",
             offset,
             "maxMsgNums",
-            1024);
+            1024));
     return consumer.invokeRequest(RequestCode.PULL_MESSAGE, fields, "");
   }
 
   /** A response can cover only offsets of other queues' messages. */
-  private boolean hasMessage(RawClient consumer, int number) throws Exception {
-    RemotingCommand response = pullQueue(consumer, number, 0);
+  private boolean hasMessage(RawClient consumer, int number, Map<String, ?> extraFields)
+      throws Exception {
+    RemotingCommand response = pullQueue(consumer, number, 0, extraFields);
     while (response.getCode() == ResponseCode.PULL_RETRY_IMMEDIATELY) {
       response =
           pullQueue(
-              consumer, number, Long.parseLong(response.getExtFields().get("nextBeginOffset")));
+              consumer,
+              number,
+              Long.parseLong(response.getExtFields().get("nextBeginOffset")),
+              extraFields);
     }
     return response.getCode() == ResponseCode.SUCCESS;
   }

@@ -7,11 +7,18 @@ import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.compatibility.Scenario;
+import io.pomelo.compatibility.TestCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.rocketmq.client.consumer.DefaultMQPullConsumer;
+import org.apache.rocketmq.client.impl.MQAdminImpl;
+import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.junit.jupiter.api.Test;
 
 @SuppressWarnings("deprecation")
@@ -68,6 +75,46 @@ class KeySearchTest extends Scenario {
                   tool.queryMessage(topic, "order-1", 64, 0, Long.MAX_VALUE).getMessageList()))
           .containsExactlyInAnyOrderElementsOf(bodies);
     }
+  }
+
+  @Test
+  void indexFindsEachKindOfKeyAfterItHasReachedTheDisk() throws Exception {
+    PomeloClient client = openNativeClient();
+    int topicId = client.newAdminClient().createTopic(topic, 1, TopicSettings.NONE).topicId();
+    producer = addResource(client.newProducer());
+    DefaultMQProducer stockProducer = startProducer(new DefaultMQProducer(createName("producer")));
+    var message = createMessage("stock", SHARDING_KEY, "customer-1");
+    message.setKeys(List.of("order-1", "user-1"));
+    String uniqueKey = stockProducer.send(message).getMsgId();
+    String nativeId = producer.send(createBuilder("native").build()).getMessageId();
+    sendOtherMessages();
+    sendOtherMessages();
+    awaitAssertion(() -> assertThat(countIndexFiles(topicId)).isEqualTo(3));
+
+    for (String key : List.of("order-1", "user-1", "customer-1")) {
+      assertThat(
+              getBodies(
+                  stockProducer.queryMessage(topic, key, 64, 0, Long.MAX_VALUE).getMessageList()))
+          .containsExactly("stock");
+    }
+    MQAdminImpl admin =
+        stockProducer.getDefaultMQProducerImpl().getMqClientFactory().getMQAdminImpl();
+    assertThat(getBody(admin.queryMessageByUniqKey(topic, uniqueKey))).isEqualTo("stock");
+    assertThat(getBody(admin.queryMessageByUniqKey(topic, nativeId))).isEqualTo("native");
+  }
+
+  private static long countIndexFiles(int topicId) throws IOException {
+    long count = 0;
+    for (int nodeId = 0; nodeId < 3 * TestCluster.GROUP_COUNT; nodeId++) {
+      try (Stream<Path> files = Files.walk(TestCluster.getCluster().getDataDirectory(nodeId))) {
+        count +=
+            files.filter(file -> file.toString().matches(".*/keys/0-" + topicId + "-.*")).count();
+      } catch (UncheckedIOException _) {
+        // The node has deleted a file during the walk.
+        return 0;
+      }
+    }
+    return count;
   }
 
   private void sendOtherMessages() {

@@ -2009,10 +2009,7 @@ class OffsetSequenceTest extends Scenario {
   }
 
   private static String requestLocks(RawClient client, String lockBody) throws Exception {
-    return new String(
-        assertSuccess(client.invokeRequest(RequestCode.LOCK_BATCH_MQ, Map.of(), lockBody))
-            .getBody(),
-        UTF_8);
+    return new String(assertSuccess(client.requestLocks(lockBody)).getBody(), UTF_8);
   }
 
   private void resetToEarliest() throws Exception {

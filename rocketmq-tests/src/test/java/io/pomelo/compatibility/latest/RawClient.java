@@ -18,6 +18,8 @@ import org.apache.rocketmq.remoting.protocol.RequestCode;
 
 /** One connection to one node, on which a test orders requests itself. It uses RocketMQ's codec. */
 final class RawClient implements AutoCloseable {
+  private static final int MAX_LOCK_ATTEMPTS = 6;
+
   private static final int READ_TIMEOUT_MS = 60_000;
 
   private final Socket socket;
@@ -52,6 +54,17 @@ final class RawClient implements AutoCloseable {
   RemotingCommand invokeRequest(RemotingCommand request) throws Exception {
     writeRequest(request);
     return readResponse();
+  }
+
+  /** Repeats the request, as the stock client does, while the node gives it up after 850 ms. */
+  RemotingCommand requestLocks(String body) throws Exception {
+    RemotingCommand response;
+    int attemptCount = 0;
+    do {
+      response = invokeRequest(RequestCode.LOCK_BATCH_MQ, Map.of(), body);
+    } while (++attemptCount < MAX_LOCK_ATTEMPTS
+        && String.valueOf(response.getRemark()).contains("has not confirmed its locks"));
+    return response;
   }
 
   void writeRequest(RemotingCommand request) throws IOException {
@@ -100,13 +113,22 @@ final class RawClient implements AutoCloseable {
     return input.read() < 0;
   }
 
+  /** Returns the next frame, even if it is a probe. */
+  RemotingCommand readFrame() throws Exception {
+    return RemotingCommand.decode(input.readNBytes(input.readInt()));
+  }
+
+  void answerRequest(RemotingCommand request) throws IOException {
+    RemotingCommand response = RemotingCommand.createResponseCommand(0, "");
+    response.setOpaque(request.getOpaque());
+    response.setBody(responseBodiesByCode.get(request.getCode()));
+    writeRequest(response);
+  }
+
   private RemotingCommand readCommand() throws Exception {
-    RemotingCommand command = RemotingCommand.decode(input.readNBytes(input.readInt()));
+    RemotingCommand command = readFrame();
     if (!command.isResponseType() && responseBodiesByCode.containsKey(command.getCode())) {
-      RemotingCommand response = RemotingCommand.createResponseCommand(0, "");
-      response.setOpaque(command.getOpaque());
-      response.setBody(responseBodiesByCode.get(command.getCode()));
-      writeRequest(response);
+      answerRequest(command);
       return readCommand();
     }
     // The node probes a silent host with this request.

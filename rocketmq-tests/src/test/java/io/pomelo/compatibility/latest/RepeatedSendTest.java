@@ -1,5 +1,6 @@
 package io.pomelo.compatibility.latest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -457,6 +458,35 @@ class RepeatedSendTest extends Scenario {
     }
 
     assertThat(listMessages()).hasSize(3);
+  }
+
+  @Test
+  void pipelinedSendsStayBehindAnOvertakenOneOfTheirConnection() throws Exception {
+    createTopic(1);
+    Message message = createMessage("overtaken", SHARDING_KEY, "order-1");
+    long bornAtMs = beginCall(message);
+    RemotingCommand overtakenAttempt = createAttempt(message, bornAtMs);
+    message.setBody("other connection".getBytes(UTF_8));
+    sendAttempt(SECOND_GROUP_NODE, createAttempt(message, bornAtMs + 100));
+
+    try (RawClient client = openClient(FIRST_GROUP_NODE)) {
+      client.writeRequest(overtakenAttempt);
+      message.setBody("in flight".getBytes(UTF_8));
+      client.writeRequest(createAttempt(message, bornAtMs + 110));
+      RemotingCommand probe = client.readFrame();
+      assertThat(probe.isResponseType()).as("a send was answered before the probe").isFalse();
+      message.setBody("after the refusal".getBytes(UTF_8));
+      client.writeRequest(createAttempt(message, bornAtMs + 120));
+      client.answerRequest(probe);
+      for (int i = 0; i < 3; i++) {
+        RemotingCommand response = client.readResponse();
+        assertThat(response.getCode()).as(response.getRemark()).isEqualTo(ResponseCode.SUCCESS);
+      }
+    }
+
+    assertThat(listMessages())
+        .extracting(stored -> new String(stored.body(), UTF_8))
+        .containsExactly("other connection", "overtaken", "in flight", "after the refusal");
   }
 
   /** In a container, a restarted process can have the same client id. Its request ids restart. */

@@ -305,8 +305,7 @@ class RequestSequenceTest extends Scenario {
   }
 
   private boolean tryLock(RawClient client, String clientId) throws Exception {
-    RemotingCommand response =
-        client.invokeRequest(RequestCode.LOCK_BATCH_MQ, Map.of(), createLockBody(clientId));
+    RemotingCommand response = client.requestLocks(createLockBody(clientId));
     assertSuccess(response);
     return new String(response.getBody(), UTF_8).contains(topic);
   }

@@ -12,11 +12,13 @@ import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
 import io.pomelo.connector.message.StoreLocation;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.rocketmq.admin.OffsetTables.Row;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,18 +29,29 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One search for the messages with a given {@code KEYS} entry or unique key. Only order keys are
- * indexed, so after trying that index it scans the queues from their newest messages, for a limited
- * time. The offsets of the requested time range come first. The Java client only logs an error, and
- * then reports that there is no message, so an incomplete scan still returns what it has found, and
- * marks each message with {@link #INCOMPLETE_PROPERTY}.
+ * One search for the messages with a given {@code KEYS} entry, order key or unique key. It asks the
+ * owners' key indexes which offsets may have the key, and reads those. Offsets that are not indexed
+ * yet are scanned from the newest, for a limited time, and those of the requested time range first.
+ *
+ * <p>The Java client only logs an error, and then reports that there is no message. So an
+ * incomplete search still returns what it has found, and marks each message with {@link
+ * #INCOMPLETE_PROPERTY}.
  */
 final class KeySearch {
   /** Marks each message of a result that may lack further ones. */
   static final String INCOMPLETE_PROPERTY = "pomelo.search_incomplete";
 
+  /**
+   * The unique key of an extra copy of a match, which ends an incomplete result. {@code mqadmin
+   * queryMsgByKey} prints that key, and neither a property nor the remark.
+   */
+  static final String INCOMPLETE_ID = "SEARCH_INCOMPLETE_MORE_MESSAGES_MAY_HAVE_THIS_KEY";
+
   /** A client waits for 18 s. */
   private static final long MAX_SCAN_SECONDS = 15;
+
+  /** Leaves time to read the candidates. */
+  private static final long MAX_INDEX_SECONDS = 12;
 
   /** Applies once a unique key is found, or any other key and its time range is scanned. */
   private static final long MAX_EXTRA_SCAN_SECONDS = 5;
@@ -64,6 +77,10 @@ final class KeySearch {
   private final Gateway gateway;
   private final MessageReader reader;
   private final String key;
+
+  /** The index has the words of a key that contains spaces. */
+  private final String firstWord;
+
   private final boolean isUniqueKey;
   private final long requestedCount;
   private final int maxCount;
@@ -80,11 +97,13 @@ final class KeySearch {
           Comparator.comparingLong(MessageId::position).thenComparingInt(MessageId::groupId));
   private long resultBytes;
   private boolean isOvertaken;
+  private boolean hasUnreadOrderKeys;
 
   KeySearch(Gateway gateway, MessageReader reader, RemotingRequest request) {
     this.gateway = gateway;
     this.reader = reader;
     key = request.getString("key");
+    firstWord = key.replaceFirst("(?s)^ *([^ ]*).*", "$1");
     isUniqueKey = request.getBoolean("_UNIQUE_KEY_QUERY", false);
     requestedCount = request.getLong("maxNum");
     maxCount = Math.clamp(requestedCount, 1, MAX_RESULT_COUNT);
@@ -137,28 +156,135 @@ final class KeySearch {
   private CompletableFuture<?> scanQueues(List<Row> rows) {
     windows.clear();
     deferredWindows.clear();
-    rows.forEach(
-        row -> addWindow(windows, row, row.offsets().startOffset(), row.offsets().endOffset()));
-    long keyHash = KeyHash.hashKey(key.getBytes(UTF_8));
-    List<Row> keyRows =
-        rows.stream()
-            .filter(
-                row -> row.queue().metadata().hashRange().contains(KeyHash.getRoutingHash(keyHash)))
-            .toList();
-    return LeaderRequests.runForEach(
-            keyRows,
-            row ->
-                reader.findInQueue(
-                    row.queue(),
-                    keyHash,
-                    fromMs,
-                    toMs,
-                    maxCount,
-                    page -> {
-                      collectMatches(row, page);
-                      return !isFull() && !hasExceeded(MAX_SCAN_SECONDS);
-                    }))
+    return findNativeMessage(rows)
+        .thenCompose(
+            isFound -> LeaderRequests.runForEach(isFound ? List.of() : rows, this::addCandidates))
         .thenCompose(_ -> AsyncLoop.repeatStep(this::scanNextWindow));
+  }
+
+  /**
+   * Returns whether the key is the id of a native message of the topic. That is its unique key, but
+   * is not in its record.
+   */
+  private CompletableFuture<Boolean> findNativeMessage(List<Row> rows) {
+    MessageId id = isUniqueKey ? MessageId.tryParse(key) : null;
+    if (id == null || rows.isEmpty() || !id.isOfCluster(gateway.getMetadata())) {
+      return CompletableFuture.completedFuture(false);
+    }
+    int topicId = rows.getFirst().queue().topic().topicId();
+    return reader
+        .getLookups()
+        .findVisibleMessage(id)
+        .thenApply(found -> found.filter(message -> message.location().topicId() == topicId))
+        .thenApply(
+            found -> {
+              for (Row row : rows) {
+                collectMatches(
+                    row, found.filter(message -> isInRow(message, row)).stream().toList());
+              }
+              return found.isPresent();
+            });
+  }
+
+  private static boolean isInRow(LocatedMessage message, Row row) {
+    return message.queue().metadata().index() == row.queue().metadata().index();
+  }
+
+  /** Adds the windows of a queue that may have the key. */
+  private CompletableFuture<?> addCandidates(Row row) {
+    List<OffsetRange> ranges = new ArrayList<>();
+    return narrowOffsets(row, row.offsets().endOffset(), ranges)
+        .thenCompose(
+            hasOnlyOrderKeys -> {
+              // The queue's own index finds an order key faster than a long scan does.
+              boolean hasLongRange = ranges.stream().anyMatch(KeySearch::isLong);
+              return CompletableFuture.allOf(
+                  hasOnlyOrderKeys || hasLongRange
+                      ? searchOrderKey(row, hasOnlyOrderKeys)
+                      : CompletableFuture.allOf(),
+                  addWindows(row, ranges, hasLongRange || ranges.size() > 1));
+            });
+  }
+
+  /**
+   * Adds the candidates below {@code endOffset} to {@code ranges}, newest first. Returns whether
+   * the topic has only order keys.
+   */
+  private CompletableFuture<Boolean> narrowOffsets(
+      Row row, long endOffset, List<OffsetRange> ranges) {
+    long startOffset = row.offsets().startOffset();
+    if (startOffset >= endOffset) {
+      return CompletableFuture.completedFuture(false);
+    }
+    if (firstWord.isEmpty()
+        || !gateway.getMetadata().getShards().isEnabled()
+        || hasExceeded(MAX_INDEX_SECONDS)) {
+      ranges.add(new OffsetRange(startOffset, endOffset));
+      return CompletableFuture.completedFuture(false);
+    }
+    return reader
+        .findKeyCandidates(row.queue(), hashText(firstWord), startOffset, endOffset)
+        .thenCompose(
+            candidates -> {
+              ranges.addAll(candidates.ranges().reversed());
+              return candidates.hasOnlyOrderKeys()
+                  ? CompletableFuture.completedFuture(true)
+                  : narrowOffsets(row, candidates.startOffset(), ranges);
+            });
+  }
+
+  private CompletableFuture<Void> searchOrderKey(Row row, boolean isOnlySource) {
+    long keyHash = hashText(key);
+    if (isUniqueKey
+        || !row.queue().metadata().hashRange().contains(KeyHash.getRoutingHash(keyHash))) {
+      return CompletableFuture.allOf();
+    }
+    return reader
+        .findInQueue(
+            row.queue(),
+            keyHash,
+            fromMs,
+            toMs,
+            maxCount,
+            page -> {
+              collectMatches(row, page);
+              return !isFull() && !hasExceeded(MAX_SCAN_SECONDS);
+            })
+        .thenAccept(isComplete -> hasUnreadOrderKeys |= isOnlySource && !isComplete);
+  }
+
+  private static long hashText(String text) {
+    return KeyHash.hashKey(text.getBytes(UTF_8));
+  }
+
+  private static boolean isLong(OffsetRange range) {
+    return range.endOffset() - range.startOffset() > WINDOW_MESSAGES;
+  }
+
+  /** If {@code dividesByTime}, the offsets outside the time range are deferred. */
+  private CompletableFuture<Void> addWindows(
+      Row row, List<OffsetRange> ranges, boolean dividesByTime) {
+    boolean isDivided = dividesByTime && !hasExceeded(MAX_INDEX_SECONDS);
+    CompletableFuture<Long> timeStart =
+        isDivided && fromMs > 0
+            ? reader.searchOffset(row.queue(), fromMs)
+            : CompletableFuture.completedFuture(0L);
+    CompletableFuture<Long> timeEnd =
+        isDivided && toMs <= gateway.getWallTimeMs()
+            ? reader.searchOffset(row.queue(), toMs)
+            : CompletableFuture.completedFuture(Long.MAX_VALUE);
+    return timeStart.thenAcceptBoth(
+        timeEnd,
+        (start, end) -> {
+          for (OffsetRange range : ranges) {
+            long low = Math.clamp(start, range.startOffset(), range.endOffset());
+            long high = Math.clamp(end, low, range.endOffset());
+            addWindow(windows, row, low, high);
+            addWindow(deferredWindows, row, high, range.endOffset());
+            // A search by time can pass the messages of a producer whose clock is far ahead.
+            addWindow(deferredWindows, row, range.startOffset(), low);
+          }
+        });
   }
 
   private static void addWindow(
@@ -181,7 +307,7 @@ final class KeySearch {
     Row row = window.row();
     return reader
         .fetchRange(row.queue(), window.nextOffset(), window.endOffset(), FETCH_BYTES)
-        .thenCompose(
+        .thenApply(
             range -> {
               collectMatches(row, range.messages());
               if (range.endOffset() < window.endOffset()) {
@@ -192,35 +318,11 @@ final class KeySearch {
                         window.startOffset(),
                         range.endOffset(),
                         window.endOffset()));
-              } else if (window.endOffset() == row.offsets().endOffset()
-                  && window.minOffset() < window.startOffset()) {
-                return divideByTime(row, window.startOffset());
               } else {
                 addWindow(source, row, window.minOffset(), window.startOffset());
               }
-              return CompletableFuture.allOf();
-            })
-        .thenApply(_ -> true);
-  }
-
-  /** Adds the windows below {@code endOffset}. A queue of one window needs no search. */
-  private CompletableFuture<Void> divideByTime(Row row, long endOffset) {
-    CompletableFuture<Long> rangeStart =
-        fromMs <= 0
-            ? CompletableFuture.completedFuture(row.offsets().startOffset())
-            : reader.searchOffset(row.queue(), fromMs);
-    CompletableFuture<Long> rangeEnd =
-        toMs > gateway.getWallTimeMs()
-            ? CompletableFuture.completedFuture(endOffset)
-            : reader.searchOffset(row.queue(), toMs);
-    return rangeStart.thenAcceptBoth(
-        rangeEnd,
-        (start, end) -> {
-          addWindow(windows, row, start, Math.min(end, endOffset));
-          addWindow(deferredWindows, row, Math.max(start, end), endOffset);
-          // A search by time can pass the messages of a producer whose clock is far ahead.
-          addWindow(deferredWindows, row, row.offsets().startOffset(), Math.min(start, endOffset));
-        });
+              return true;
+            });
   }
 
   private void collectMatches(Row row, List<LocatedMessage> candidates) {
@@ -272,7 +374,7 @@ final class KeySearch {
       return "it has reached the limit of %d messages or %d MiB"
           .formatted(MAX_RESULT_COUNT, MAX_RESULT_BYTES >> 20);
     }
-    return windows.isEmpty() && deferredWindows.isEmpty() && !isOvertaken
+    return windows.isEmpty() && deferredWindows.isEmpty() && !isOvertaken && !hasUnreadOrderKeys
         ? null
         : "its scan has reached the time limit";
   }
@@ -297,6 +399,14 @@ final class KeySearch {
           .forEach(
               match -> match.message().message().getProperties().put(INCOMPLETE_PROPERTY, "true"));
     }
+    List<byte[]> messages = new ArrayList<>();
+    matchesById.values().forEach(match -> messages.add(match.encodeMatch()));
+    // RocketMQ has the same limit on the count, and a client discards other unique keys.
+    if (cause != null && !isUniqueKey && messages.size() < MAX_RESULT_COUNT) {
+      Match repeated = matchesById.values().iterator().next();
+      repeated.message().message().getProperties().put(MessageProperties.UNIQUE_KEY, INCOMPLETE_ID);
+      messages.add(repeated.encodeMatch());
+    }
     return new RemotingResponse(
         ResponseCode.SUCCESS,
         remark,
@@ -305,6 +415,6 @@ final class KeySearch {
             Long.toString(gateway.getWallTimeMs()),
             "indexLastUpdatePhyoffset",
             "0"),
-        matchesById.values().stream().map(Match::encodeMatch).toList());
+        messages);
   }
 }

@@ -6,6 +6,7 @@ import io.pomelo.connector.cluster.BrokerNames;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.RetryTopicWait;
 import io.pomelo.protocol.TopicNames;
+import io.pomelo.protocol.metadata.AnnouncedQueues;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -19,6 +20,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -28,6 +31,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The name server: it tells clients which brokers hold a topic's queues, and where they listen. */
 public final class RouteService {
@@ -78,7 +82,11 @@ public final class RouteService {
   public void registerHandlers(RequestDispatcher dispatcher) {
     dispatcher.registerHandler(
         RequestCode.GET_ROUTEINFO_BY_TOPIC,
-        request -> loadRoute(request.getTopic(), request.getConnection()));
+        request ->
+            loadRoute(
+                request.getTopic(),
+                request.getConnection(),
+                request.getHeader().version() >= RemotingHeader.VERSION_4_9_5));
     dispatcher.registerHandler(
         RequestCode.GET_BROKER_CLUSTER_INFO,
         request -> describeCluster(request.getConnection().getRemoteAddress()));
@@ -86,12 +94,14 @@ public final class RouteService {
   }
 
   private CompletableFuture<RemotingResponse> loadRoute(
-      String topic, RemotingConnection connection) {
+      String topic, RemotingConnection connection, boolean namesBroker) {
     InetSocketAddress client = connection.getRemoteAddress();
     if (CLUSTER_ROUTE_NAMES.contains(topic)) {
       return gateway
           .loadMetadata()
-          .thenCompose(metadata -> createRoute(assignQueueCount(metadata, 1), Map.of(), client));
+          .thenCompose(
+              metadata ->
+                  createRoute(assignQueueCount(metadata, 1), Map.of(), client, namesBroker));
     }
     CompletableFuture<ClusterMetadata> lookup = gateway.loadMetadataWithTopic(topic);
     if (TopicNames.isRetryTopic(topic)) {
@@ -105,12 +115,16 @@ public final class RouteService {
           Map<Integer, Integer> queueCounts =
               TopicNames.isRetryTopic(topic) ? assignQueueCount(metadata, 0) : new TreeMap<>();
           Map<Integer, Integer> writableCounts = new TreeMap<>();
+          AnnouncedQueues announced = AnnouncedQueues.readAnnouncement(metadata, topic);
           for (QueueRange range : metadata.getTopic(topic).listAllRanges()) {
             int endNumber = range.firstOrdinal() + range.queueCount();
-            queueCounts.merge(range.homeGroupId(), endNumber, Math::max);
+            queueCounts.merge(
+                range.homeGroupId(),
+                Math.max(endNumber, announced.getCount(range.homeGroupId())),
+                Math::max);
             writableCounts.merge(range.homeGroupId(), range.isSealed() ? 0 : endNumber, Math::max);
           }
-          return createRoute(queueCounts, writableCounts, client)
+          return createRoute(queueCounts, writableCounts, client, namesBroker)
               .thenApply(
                   route -> {
                     routeListener.accept(connection, metadata.getTopic(topic));
@@ -129,7 +143,8 @@ public final class RouteService {
   private CompletableFuture<RemotingResponse> createRoute(
       Map<Integer, Integer> queueCountsByGroup,
       Map<Integer, Integer> writableCountsByGroup,
-      InetSocketAddress client) {
+      InetSocketAddress client,
+      boolean namesBroker) {
     List<QueueData> queues = new ArrayList<>();
     queueCountsByGroup.forEach(
         (groupId, count) -> {
@@ -141,7 +156,8 @@ public final class RouteService {
                   writableCount,
                   writableCount > 0 ? READ_WRITE_PERMISSION : READ_PERMISSION));
         });
-    return loadBrokers(queueCountsByGroup.keySet(), id -> loadRouteAddresses(id, client))
+    return loadBrokers(
+            queueCountsByGroup.keySet(), id -> loadRouteAddresses(id, client, namesBroker))
         .thenApply(
             brokerList ->
                 RemotingResponse.ofJson(
@@ -221,9 +237,12 @@ public final class RouteService {
   /**
    * The other owners of the broker's queues are slaves, so that they know its consumers and can
    * serve pulls. A client has one table of addresses for all topics, so the result depends on none.
+   *
+   * <p>While no node of the serving group answers, another owner provides the master. That needs a
+   * client that {@code namesBroker} in its requests, because the owner also serves its own broker.
    */
   private CompletableFuture<Map<Integer, String>> loadRouteAddresses(
-      int homeGroupId, InetSocketAddress client) {
+      int homeGroupId, InetSocketAddress client, boolean namesBroker) {
     ClusterMetadata metadata = gateway.getMetadata();
     int servingGroupId = BrokerNames.selectServingGroup(metadata, homeGroupId);
     Set<Integer> groupIds = new TreeSet<>(metadata.getShards().listLaterOwners(homeGroupId));
@@ -240,7 +259,33 @@ public final class RouteService {
                                 assignIds(
                                     addresses,
                                     BrokerNames.getFirstBrokerId(metadata, homeGroupId, groupId)))))
-        .thenApply(_ -> addressesById);
+        .thenCompose(
+            _ ->
+                namesBroker && groupIds.size() > 1
+                    ? selectMasterGroup(servingGroupId, groupIds)
+                    : CompletableFuture.completedFuture(servingGroupId))
+        .thenApply(
+            masterGroupId -> {
+              addressesById.put(
+                  0,
+                  Objects.requireNonNull(
+                      addressesById.get(
+                          BrokerNames.getFirstBrokerId(metadata, homeGroupId, masterGroupId))));
+              return addressesById;
+            });
+  }
+
+  /** Returns the first group that has a reachable node, beginning with the serving one. */
+  private CompletableFuture<Integer> selectMasterGroup(int servingGroupId, Set<Integer> ownerIds) {
+    return LeaderRequests.findFirst(
+            Stream.concat(Stream.of(servingGroupId), ownerIds.stream()).distinct().toList(),
+            groupId ->
+                brokers
+                    .loadStatuses(groupId)
+                    .thenApply(
+                        statuses ->
+                            statuses.isEmpty() ? Optional.<Integer>empty() : Optional.of(groupId)))
+        .thenApply(groupId -> groupId.orElse(servingGroupId));
   }
 
   private static Map<Integer, String> assignIds(List<String> addresses, int firstBrokerId) {

@@ -6,12 +6,14 @@ import io.pomelo.connector.cluster.LocalTopic;
 import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.consumer.QueueAncestry;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.rocketmq.session.ConsumerData;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,9 @@ final class BroadcastSplits {
   /** Four times the default interval of route queries and of heartbeats. */
   private static final long MAX_PARENT_WAIT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
+  /** Set on a group's retry topic once a consumer has passed a child in which it has no offset. */
+  private static final String WAIVER_ATTRIBUTE = "uncommitted-children";
+
   /** The pulls of one queue with one hash range. */
   private static final class Visit {
     private final HashRange hashRange;
@@ -55,7 +60,7 @@ final class BroadcastSplits {
     // skip no inherited message.
     private int parentIndex = QueueAncestry.NO_PARENT;
     private boolean hasMessage;
-    private boolean hasBufferedMessage;
+    private boolean hasBufferedInherited;
     private boolean survivesRestart;
 
     private Visit(HashRange hashRange, long startNanos) {
@@ -135,7 +140,7 @@ final class BroadcastSplits {
     long endOffset = ancestry.inheritedEndOffset();
     visit.parentIndex = ancestry.parentIndex();
     // The client buffers a response before it pulls again.
-    visit.hasBufferedMessage = visit.hasMessage;
+    visit.hasBufferedInherited = visit.hasMessage && pull.getOffset() >= endOffset;
     visit.survivesRestart = !visit.hasMessage && pull.getOffset() >= endOffset;
     var _ =
         pull.thenRun(
@@ -147,11 +152,12 @@ final class BroadcastSplits {
 
   /**
    * Returns whether a restart of the lite-pull consumer would skip nothing in the children of the
-   * pull's queue, and otherwise asks it for its offsets. A 4.x client reports none, so a buffered
-   * message suffices: the application polls that before any later response, and a commit of all
-   * queues includes it. {@link #startChild} covers one that commits single queues.
+   * pull's queue, and otherwise asks it for its offsets. A 4.x client reports none, so it suffices
+   * that it has buffered all inherited messages: the application polls them before any later
+   * response, and with {@code autoCommit} a polled message is consumed. {@link #startChild} covers
+   * an application without {@code autoCommit}.
    *
-   * @param isOverdue whether a buffered message also suffices if the parent has no offset, since
+   * @param isOverdue whether the buffered messages also suffice if the parent has no offset, since
    *     the application may never commit
    */
   private boolean checkCommits(Pull pull, boolean isOverdue) {
@@ -167,20 +173,31 @@ final class BroadcastSplits {
       isAwaitingReport = true;
       var _ =
           ConsumerReport.fetchOffsets(pull.getSession(), pull.getGroup(), parent.topic().name())
-              .thenAccept(
+              .thenCompose(
                   offsets -> {
-                    boolean hasNoOffset =
-                        isOverdue && offsets.getOrDefault(parent.toMessageQueue(), 0L) == 0;
                     children.forEach(
                         (name, visit) ->
                             visit.survivesRestart |=
                                 offsets.getOrDefault(name, 0L) > 0
-                                    || (visit.hasBufferedMessage
-                                        && (hasNoOffset || !offsets.containsKey(name))));
+                                    || (visit.hasBufferedInherited && !offsets.containsKey(name)));
+                    return isOverdue && offsets.getOrDefault(parent.toMessageQueue(), 0L) == 0
+                        ? waiveCommits(pull.getGroup(), children.values())
+                        : CompletableFuture.allOf();
                   })
               .whenComplete((_, _) -> isAwaitingReport = false);
     }
     return children.isEmpty();
+  }
+
+  /** Releases the parent only after the metadata has recorded that for later processes. */
+  private CompletableFuture<Void> waiveCommits(String group, Collection<Visit> children) {
+    return children.stream().allMatch(visit -> visit.survivesRestart)
+        ? CompletableFuture.allOf()
+        : gateway
+            .storeAttributes(TopicNames.getRetryTopic(group), Map.of(WAIVER_ATTRIBUTE, "true"))
+            .thenRun(
+                () ->
+                    children.forEach(visit -> visit.survivesRestart |= visit.hasBufferedInherited));
   }
 
   private static boolean readsAllQueues(Pull pull) {
@@ -229,10 +246,14 @@ final class BroadcastSplits {
    */
   private CompletableFuture<Boolean> mayHavePassedChild(Pull pull, LocalQueue parent) {
     long firstHash = pull.getQueue().metadata().hashRange().start();
-    return !pull.isLitePull()
-            || visitsByIndex.getOrDefault(parent.metadata().index(), List.of()).stream()
-                .anyMatch(visit -> visit.hashRange.contains(firstHash))
-        ? CompletableFuture.completedFuture(false)
+    if (!pull.isLitePull()
+        || visitsByIndex.getOrDefault(parent.metadata().index(), List.of()).stream()
+            .anyMatch(visit -> visit.hashRange.contains(firstHash))) {
+      return CompletableFuture.completedFuture(false);
+    }
+    String retryTopic = TopicNames.getRetryTopic(pull.getGroup());
+    return gateway.getMetadata().getAttributes().getValues(retryTopic).containsKey(WAIVER_ATTRIBUTE)
+        ? CompletableFuture.completedFuture(true)
         : ConsumerReport.hidesManualCommits(pull.getSession(), pull.getGroup());
   }
 

@@ -2,6 +2,7 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
+import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ClientSession;
 import java.nio.charset.StandardCharsets;
@@ -11,13 +12,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Asks a push consumer in which queues it has an offset. */
+/** Asks a push consumer, or a {@code DefaultMQPullConsumer}, for the offsets in its memory. */
 final class ClientOffsetTable {
   private static final int GET_CONSUMER_STATUS_FROM_CLIENT = 221;
 
   /** The table's keys are objects, so no JSON parser accepts it. */
   static final Pattern QUEUE =
       Pattern.compile("\"brokerName\":\"([\\w-]+)\",\"queueId\":(\\d{1,9})");
+
+  private static final Pattern ENTRY =
+      Pattern.compile(QUEUE.pattern() + "[^{}]*+\\}\"?:(-?\\d{1,18})");
 
   private ClientOffsetTable() {}
 
@@ -27,9 +31,7 @@ final class ClientOffsetTable {
    */
   static CompletableFuture<Set<MessageQueue>> fetchQueues(
       ClientSession session, String group, String topic) {
-    return session
-        .getConnection()
-        .sendRequest(GET_CONSUMER_STATUS_FROM_CLIENT, Map.of("topic", topic, "group", group))
+    return requestTable(session, group, topic)
         .whenComplete(
             (response, _) -> {
               if (response.code() == ResponseCode.SERVICE_NOT_AVAILABLE
@@ -37,14 +39,29 @@ final class ClientOffsetTable {
                 session.getConnection().close();
               }
             })
-        .thenApply(
-            response ->
-                response.bodyParts().stream()
-                    .flatMap(
-                        body -> QUEUE.matcher(new String(body, StandardCharsets.UTF_8)).results())
-                    .map(
-                        key ->
-                            new MessageQueue(topic, key.group(1), Integer.parseInt(key.group(2))))
-                    .collect(Collectors.toSet()));
+        .thenApply(response -> parseOffsets(response, topic).keySet());
+  }
+
+  /** The result is empty if the client does not support the request, or does not answer. */
+  static CompletableFuture<Map<MessageQueue, Long>> fetchOffsets(
+      ClientSession session, String group, String topic) {
+    return requestTable(session, group, topic).thenApply(response -> parseOffsets(response, topic));
+  }
+
+  private static CompletableFuture<RemotingResponse> requestTable(
+      ClientSession session, String group, String topic) {
+    return session
+        .getConnection()
+        .sendRequest(GET_CONSUMER_STATUS_FROM_CLIENT, Map.of("topic", topic, "group", group));
+  }
+
+  private static Map<MessageQueue, Long> parseOffsets(RemotingResponse response, String topic) {
+    return response.bodyParts().stream()
+        .flatMap(body -> ENTRY.matcher(new String(body, StandardCharsets.UTF_8)).results())
+        .collect(
+            Collectors.toMap(
+                entry -> new MessageQueue(topic, entry.group(1), Integer.parseInt(entry.group(2))),
+                entry -> Long.valueOf(entry.group(3)),
+                Math::max));
   }
 }

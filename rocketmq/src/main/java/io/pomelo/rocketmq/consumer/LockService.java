@@ -20,6 +20,7 @@ import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
+import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SessionRegistry;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Passes the queue locks of orderly consumers to the leader, which replicates them. */
@@ -49,6 +51,9 @@ final class LockService {
 
   /** The time in which a consumer unregisters after its locks' delayed release. */
   private static final Duration SHUTDOWN_DELAY = Duration.ofSeconds(1);
+
+  /** A client closes its connection, with all pulls on it, if a lock request takes 1 s. */
+  private static final Duration LOCK_TIMEOUT = Duration.ofMillis(850);
 
   private record LockChange(
       ClientSession session,
@@ -106,44 +111,88 @@ final class LockService {
           .thenCompose(
               queues -> {
                 queues.forEach(queue -> offsets.getTracker().recordUnlock(session, group, queue));
-                return mayCommitAfterRelease
-                    ? scheduleRelease(change, queues, consumer != null)
-                    : releaseLocks(change, queues).thenAccept(_ -> {});
+                return LeaderRequests.runForEach(
+                    partitionByOwner(queues),
+                    owned ->
+                        mayCommitAfterRelease
+                            ? scheduleRelease(change, owned, consumer != null)
+                            : releaseLocks(change, owned));
               })
           .thenApply(_ -> RemotingResponse.EMPTY);
     }
-    return resolution
-        .thenCompose(
-            queues -> {
-              // A broadcast consumer excludes nobody, and never commits.
-              if (consumer != null && !consumer.isClustering()) {
-                return CompletableFuture.completedFuture(
-                    queues.stream().filter(queue -> !WithheldQueues.mayBeWithheld(queue)).toList());
+    boolean mayBroadcast =
+        consumer == null && request.getHeader().version() < RemotingHeader.VERSION_5_0_0;
+    return limitWait(
+        group,
+        resolution
+            .thenCompose(
+                queues ->
+                    LeaderRequests.flatMapEach(
+                        partitionByOwner(queues),
+                        owned -> acquireLocks(change, owned, consumer, mayBroadcast)))
+            .thenApply(
+                granted -> {
+                  granted.forEach(queue -> lockedQueues.add(queue.toMessageQueue()));
+                  return RemotingResponse.ofJson(Map.of("lockOKMQSet", lockedQueues));
+                }));
+  }
+
+  /**
+   * After an error the client keeps its connection, and renews each lock by itself when it needs
+   * it. A response without an unavailable owner's queues would stop their pulls for 20 s.
+   */
+  private CompletableFuture<RemotingResponse> limitWait(
+      String group, CompletableFuture<RemotingResponse> locking) {
+    CompletableFuture<RemotingResponse> response = locking.copy();
+    gateway
+        .getRuntime()
+        .schedule(
+            LOCK_TIMEOUT,
+            () -> {
+              if (response.complete(
+                  RemotingResponse.ofError(
+                      ResponseCode.SERVICE_NOT_AVAILABLE,
+                      "a broker group has not confirmed its locks within %d ms"
+                          .formatted(LOCK_TIMEOUT.toMillis())))) {
+                var _ = locking.thenRun(() -> scheduleRebalance(group));
               }
-              boolean mayBroadcast =
-                  consumer == null && request.getHeader().version() < RemotingHeader.VERSION_5_0_0;
-              return LeaderRequests.flatMapEach(
-                      queues,
-                      queue ->
-                          offsets
-                              .getTracker()
-                              .admitLock(session, group, queue)
-                              .thenCompose(
-                                  isAdmitted ->
-                                      isAdmitted
-                                          ? selectLockableQueue(group, queue, mayBroadcast)
-                                          : CompletableFuture.completedFuture(
-                                              List.<LocalQueue>of())))
-                  .thenCompose(lockable -> sendRequests(change, lockable));
-            })
-        .thenApply(
-            granted -> {
-              for (LocalQueue queue : granted) {
-                offsets.getTracker().recordLock(session, group, queue);
-                lockedQueues.add(queue.toMessageQueue());
-              }
-              return RemotingResponse.ofJson(Map.of("lockOKMQSet", lockedQueues));
             });
+    return response;
+  }
+
+  private static List<List<LocalQueue>> partitionByOwner(List<LocalQueue> queues) {
+    return List.copyOf(
+        queues.stream().collect(Collectors.groupingBy(LocalQueue::getGroupId)).values());
+  }
+
+  /** Returns the {@code queues} whose locks are granted. */
+  private CompletableFuture<List<LocalQueue>> acquireLocks(
+      LockChange change,
+      List<LocalQueue> queues,
+      @Nullable ConsumerData consumer,
+      boolean mayBroadcast) {
+    OffsetTracker tracker = offsets.getTracker();
+    // A broadcast consumer excludes nobody, and never commits.
+    CompletableFuture<List<LocalQueue>> grant =
+        consumer != null && !consumer.isClustering()
+            ? CompletableFuture.completedFuture(
+                queues.stream().filter(queue -> !WithheldQueues.mayBeWithheld(queue)).toList())
+            : LeaderRequests.flatMapEach(
+                    queues,
+                    queue ->
+                        tracker
+                            .admitLock(change.session(), change.group(), queue)
+                            .thenCompose(
+                                isAdmitted ->
+                                    isAdmitted
+                                        ? selectLockableQueue(change.group(), queue, mayBroadcast)
+                                        : CompletableFuture.completedFuture(List.<LocalQueue>of())))
+                .thenCompose(lockable -> sendRequests(change, lockable));
+    return grant.thenApply(
+        granted -> {
+          granted.forEach(queue -> tracker.recordLock(change.session(), change.group(), queue));
+          return granted;
+        });
   }
 
   /**
@@ -230,7 +279,7 @@ final class LockService {
   /** Returns the count of released locks. The next holder must find this one's offsets. */
   private CompletableFuture<Integer> releaseLocks(LockChange change, List<LocalQueue> queues) {
     return offsets
-        .flushCommits(change.group())
+        .flushCommits(change.group(), queues)
         .thenCompose(_ -> sendRequests(change, queues))
         .thenApply(
             released -> {

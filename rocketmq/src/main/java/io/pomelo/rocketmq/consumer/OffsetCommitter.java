@@ -30,7 +30,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -97,6 +99,7 @@ final class OffsetCommitter {
   private final Consumer<Origin> resumptionHandler;
   private final BiConsumer<Origin, ServedOffsets.Handled> splitHandler;
   private final PeriodicTask flushTask;
+  private final OwnerOutages outages;
   private final Map<String, PendingCommits> pendingByGroup = new HashMap<>();
 
   /**
@@ -114,6 +117,7 @@ final class OffsetCommitter {
     this.resumptionHandler = resumptionHandler;
     this.resetHandler = resetHandler;
     this.gateway = gateway;
+    outages = new OwnerOutages(gateway);
     flushTask = new PeriodicTask(gateway.getRuntime(), FLUSH_INTERVAL, this::flushIdleGroups);
   }
 
@@ -208,6 +212,16 @@ final class OffsetCommitter {
    * of the {@link CommitOffsetsResponse#ignoredIndexes}.
    */
   CompletableFuture<List<Origin>> flushCommits(String group) {
+    return flushCommits(group, _ -> true);
+  }
+
+  /** Like {@link #flushCommits(String)}, but only a commit in one of {@code queues} can fail it. */
+  CompletableFuture<List<Origin>> flushCommits(String group, List<LocalQueue> queues) {
+    Set<Long> stableIds = queues.stream().map(LocalQueue::getStableId).collect(Collectors.toSet());
+    return flushCommits(group, report -> stableIds.contains(report.origin().queue().getStableId()));
+  }
+
+  private CompletableFuture<List<Origin>> flushCommits(String group, Predicate<Report> isRequired) {
     PendingCommits pending = getPending(group);
     List<Report> commits = List.copyOf(pending.commits.values());
     List<ChildReport> childCommits = List.copyOf(pending.childCommits.values());
@@ -223,30 +237,44 @@ final class OffsetCommitter {
                 .sendToOwners(
                     childCommits,
                     ChildReport::child,
-                    sendInParts((groupId, part) -> sendChildCommits(group, groupId, part)))
+                    sendInParts(
+                        (groupId, part) -> sendChildCommits(group, groupId, part), _ -> false))
                 .exceptionally(_ -> List.of())
                 .thenCompose(
                     _ ->
                         owners.sendToOwners(
                             commits,
                             report -> report.origin().queue(),
-                            sendInParts((groupId, part) -> sendCommits(group, groupId, part))))
+                            sendInParts(
+                                (groupId, part) -> sendCommits(group, groupId, part), isRequired)))
                 .thenApply(ignored -> ignored.stream().map(Report::origin).toList()));
   }
 
   /**
    * Returns a sender that passes a batch to {@code sender} in order, one request's part at a time.
+   * It drops a failed batch that has no required element.
    */
-  private static <T> BatchSender<T> sendInParts(BatchSender<T> sender) {
+  private <T> BatchSender<T> sendInParts(BatchSender<T> sender, Predicate<T> isRequired) {
     return (groupId, batch) -> {
       List<Routed<T>> ignored = new ArrayList<>();
       CompletableFuture<Void> result = CompletableFuture.allOf();
       for (List<Routed<T>> part :
           LeaderRequests.partitionList(batch, CommitOffsetsRequest.MAX_COMMITS)) {
         result =
-            result.thenCompose(_ -> sender.sendBatch(groupId, part)).thenAccept(ignored::addAll);
+            result
+                .thenCompose(
+                    _ ->
+                        outages.callOwner(
+                            part.getFirst().queue(), () -> sender.sendBatch(groupId, part)))
+                .thenAccept(ignored::addAll);
       }
-      return result.thenApply(_ -> ignored);
+      return result
+          .thenApply(_ -> ignored)
+          .exceptionallyCompose(
+              failure ->
+                  batch.stream().map(Routed::item).anyMatch(isRequired)
+                      ? CompletableFuture.failedFuture(failure)
+                      : CompletableFuture.completedFuture(List.of()));
     };
   }
 
@@ -275,7 +303,7 @@ final class OffsetCommitter {
     PendingCommits pending = getPending(group);
     CompletableFuture<?> commits =
         pending.stableIds.contains(queue.getStableId())
-            ? flushCommits(group)
+            ? flushCommits(group, List.of(queue))
             : pending.operations.submitOperation(CompletableFuture::allOf);
     return commits.thenCompose(_ -> read.get());
   }

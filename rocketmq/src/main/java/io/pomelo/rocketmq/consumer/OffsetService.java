@@ -52,6 +52,9 @@ final class OffsetService {
 
   private static final int MAX_SEARCH_BYTES = 256 << 10;
 
+  /** What a client's own offset store returns after a failure. The client starts no pull at it. */
+  private static final long FAILED_QUERY_OFFSET = -2;
+
   /** The group with which mqadmin reads messages. */
   private static final String TOOLS_GROUP = "TOOLS_CONSUMER";
 
@@ -208,6 +211,10 @@ final class OffsetService {
     return committer.flushCommits(group);
   }
 
+  CompletableFuture<?> flushCommits(String group, List<LocalQueue> queues) {
+    return committer.flushCommits(group, queues);
+  }
+
   CompletableFuture<?> flushAllCommits() {
     return committer.flushAllCommits();
   }
@@ -219,6 +226,11 @@ final class OffsetService {
             request.getQueue(),
             (queue, base) -> readStartOffset(request, session, queue, base),
             createResponse(0))
+        .exceptionallyCompose(
+            failure ->
+                skipsQueueAtNegativeOffset(request, session) && lacksQueue(request)
+                    ? CompletableFuture.completedFuture(createResponse(FAILED_QUERY_OFFSET))
+                    : CompletableFuture.failedFuture(failure))
         .whenComplete(
             (_, failure) -> {
               // An older client takes any error for "no offset", and then skips the queue's
@@ -230,6 +242,29 @@ final class OffsetService {
                 request.getConnection().close();
               }
             });
+  }
+
+  /**
+   * Returns whether the client is an older one whose next rebalance repeats the query. Any other
+   * consumer would keep a negative offset.
+   */
+  private static boolean skipsQueueAtNegativeOffset(
+      RemotingRequest request, ClientSession session) {
+    ConsumerData consumer = session.findConsumer(request.getGroup());
+    return request.getHeader().version() < RemotingHeader.VERSION_5_5_1
+        && consumer != null
+        && consumer.subscriptionTable().containsKey(request.getTopic())
+        && (consumer.isPushConsumer() || session.mayHaveLitePullConsumer());
+  }
+
+  /** A route can list a queue whose split is announced, or was withdrawn. */
+  private boolean lacksQueue(RemotingRequest request) {
+    return gateway.getMetadata().findTopic(request.getTopic()) != null
+        && request.getLong("queueId")
+            >= gateway
+                .getQueues()
+                .getTopic(request.getTopic(), request.getBrokerName())
+                .getNumberCount();
   }
 
   private CompletableFuture<RemotingResponse> readStartOffset(
@@ -266,7 +301,7 @@ final class OffsetService {
     if (requiresConfirmation && isPushConsumer) {
       committer.addStart(origin, watermark);
       return committer
-          .flushCommits(origin.group())
+          .flushCommits(origin.group(), List.of(origin.queue()))
           .thenApply(_ -> createResponse(base + watermark));
     }
     // The leader also reports 0 for an unstarted queue whose start it cannot know.
@@ -336,7 +371,7 @@ final class OffsetService {
   private CompletableFuture<RemotingResponse> storeUpdate(Origin origin, long offset) {
     tracker.recordUpdate(origin, offset, /* isOneWay= */ false);
     return committer
-        .flushCommits(origin.group())
+        .flushCommits(origin.group(), List.of(origin.queue()))
         .thenApply(
             ignored ->
                 ignored.contains(origin)

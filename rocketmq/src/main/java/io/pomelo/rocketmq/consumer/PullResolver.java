@@ -4,6 +4,7 @@ import io.pomelo.client.cluster.Call;
 import io.pomelo.connector.cluster.ConcurrencyLimit;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocalQueue;
+import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.connector.request.Failures;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
@@ -24,6 +25,7 @@ import io.pomelo.rocketmq.consumer.ClientPositions.Position;
 import io.pomelo.rocketmq.consumer.OffsetCommitter.Origin;
 import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SessionRegistry;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,9 @@ final class PullResolver {
 
   /** A consumer that seeks to one offset this often in a row is retrying a failed message. */
   private static final int LOOP_SEEK_COUNT = 3;
+
+  /** A client that does not report its offsets in this time is served as a tool is. */
+  private static final Duration OFFSET_TABLE_TIMEOUT = Duration.ofSeconds(1);
 
   private static final QueueProgress NOTHING_OMITTED = new QueueProgress(0, List.of());
 
@@ -183,9 +188,8 @@ final class PullResolver {
   }
 
   private CompletableFuture<Void> askLeader(Pull pull, Origin origin, History history) {
-    return gateway
-        .getOwners()
-        .callOwner(pull.getQueue(), owner -> sendRequest(pull, origin, history, owner))
+    return callOwner(pull, origin, history)
+        .thenCompose(response -> verifyReplay(pull, origin, history, response))
         .thenAccept(response -> applyResponse(pull, origin, history, response))
         .exceptionallyCompose(
             failure ->
@@ -194,6 +198,44 @@ final class PullResolver {
                         && e.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST
                     ? resolveLocally(pull, origin, history)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * Until its connection's first report, a pull consumer that an operator's change has passed sends
+   * the same requests as a tool that reads history. Only the consumer has an offset below the
+   * watermark in its memory, and the leader is then asked again as for one that has committed.
+   */
+  private CompletableFuture<ResolvePullResponse> verifyReplay(
+      Pull pull, Origin origin, History history, ResolvePullResponse response) {
+    long watermark = response.progress().watermark();
+    if (response.isMoved()
+        || pull.getOffset() >= watermark
+        || pull.isFromPushConsumer()
+        || pull.isLitePull()
+        || history.hasCommitted()) {
+      return CompletableFuture.completedFuture(response);
+    }
+    MessageQueue queue = pull.getQueue().toMessageQueue();
+    CompletableFuture<Boolean> isBehind =
+        ClientOffsetTable.fetchOffsets(pull.getSession(), pull.getGroup(), queue.topic())
+            .thenApply(
+                offsets ->
+                    offsets.getOrDefault(queue, Long.MAX_VALUE) < pull.getOffsetBase() + watermark);
+    gateway.getRuntime().schedule(OFFSET_TABLE_TIMEOUT, () -> isBehind.complete(false));
+    History committed =
+        new History(OffsetSource.RESPONSE, 0, history.staleOffsets(), history.isRefused(), true);
+    return isBehind.thenCompose(
+        isConsumer ->
+            isConsumer
+                ? callOwner(pull, origin, committed)
+                : CompletableFuture.completedFuture(response));
+  }
+
+  private CompletableFuture<ResolvePullResponse> callOwner(
+      Pull pull, Origin origin, History history) {
+    return gateway
+        .getOwners()
+        .callOwner(pull.getQueue(), owner -> sendRequest(pull, origin, history, owner));
   }
 
   private CompletableFuture<ResolvePullResponse> sendRequest(
@@ -266,7 +308,7 @@ final class PullResolver {
                 tracker.getCommitter().addStart(origin, watermark);
                 return tracker
                     .getCommitter()
-                    .flushCommits(origin.group())
+                    .flushCommits(origin.group(), List.of(origin.queue()))
                     .thenRun(
                         () -> {
                           // The leader may have refused a report that preceded this pull.

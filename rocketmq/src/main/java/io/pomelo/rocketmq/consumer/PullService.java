@@ -16,6 +16,7 @@ import io.pomelo.connector.request.Failures;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.metadata.AnnouncedQueues;
 import io.pomelo.rocketmq.consumer.ClientPositions.Position;
 import io.pomelo.rocketmq.consumer.OffsetCommitter.Origin;
 import io.pomelo.rocketmq.consumer.RestoredOffsets.ResolvedOffset;
@@ -54,7 +55,8 @@ final class PullService {
   private static final int MAX_CONCURRENT_CONDITION_READS = 8;
 
   /**
-   * The interval at which a client asks again for a message that is reserved for another member.
+   * The interval at which a client asks again for a message that is reserved for another member, or
+   * whose subscription is paused.
    */
   private static final Duration RESERVATION_DELAY = Duration.ofSeconds(1);
 
@@ -79,6 +81,7 @@ final class PullService {
   private final FilterEvaluator evaluator;
   private final PullResolver resolver;
   private final MergedOffsets mergedOffsets;
+  private final PausedSubscriptions pauses;
   private final BroadcastStarts broadcastStarts;
   private final ConcurrencyLimit uncachedReads = new ConcurrencyLimit(MAX_CONCURRENT_READS);
   private final ConcurrencyLimit conditionReads =
@@ -109,6 +112,7 @@ final class PullService {
     evaluator = new FilterEvaluator(gateway.getRuntime());
     resolver = new PullResolver(gateway, sessions, offsets.getTracker());
     mergedOffsets = new MergedOffsets(gateway, offsets.getTracker());
+    pauses = new PausedSubscriptions(gateway);
     maxPullCount = cacheBytes / CACHE_BYTES_PER_PULL;
     cacheBudget = new PullCache.Budget(cacheBytes);
   }
@@ -161,7 +165,14 @@ final class PullService {
 
   private CompletableFuture<RemotingResponse> startPull(
       RemotingRequest request, ClientSession session, LocalTopic topic) {
-    LocalQueue queue = topic.findQueue(request.getLong("queueId"));
+    long number = request.getLong("queueId");
+    // A push consumer is refused, since it would store the offset of an empty response as its own.
+    if (isAnnounced(topic, number) && !Pull.isFromPushConsumer(request, session)) {
+      return countWhilePending(
+          Pull.answerForRemovedQueue(
+              request, gateway.getRuntime(), computeWait(request, session, topic, null)));
+    }
+    LocalQueue queue = topic.findQueue(number);
     long clientOffset = Math.max(0, request.getLong("queueOffset"));
     Duration wait = computeWait(request, session, topic, queue);
     if (queue == null) {
@@ -196,6 +207,13 @@ final class PullService {
                 failure.isEmpty()
                     ? start.apply(resolution.resultNow())
                     : answerUnresolvedPull(request, session, failure.get()));
+  }
+
+  private boolean isAnnounced(LocalTopic topic, long number) {
+    return number >= topic.getNumberCount()
+        && number
+            < AnnouncedQueues.readAnnouncement(gateway.getMetadata(), topic.getMetadata().name())
+                .getCount(topic.getHomeGroupId());
   }
 
   /** Like {@link #redirectToMaster}, a response without messages keeps the client's offset. */
@@ -354,8 +372,8 @@ final class PullService {
   }
 
   /**
-   * Handles a closed or congested connection, a split, a reset and a deferral, and returns false if
-   * there is none.
+   * Handles a closed or congested connection, a split, a reset, a deferral and a pause, and returns
+   * false if there is none.
    */
   private boolean tryServeWithoutReading(Pull pull) {
     RemotingConnection connection = pull.getSession().getConnection();
@@ -385,6 +403,9 @@ final class PullService {
     resetOffset.ifPresent(
         offset -> answerPull(pull, pull.createOffsetMovedResponse(offset, 0, offset)));
     Duration deferral = pull.getDeferral();
+    if (deferral == null && pauses.isKnownPaused(pull)) {
+      deferral = RESERVATION_DELAY;
+    }
     if (resetOffset.isEmpty() && deferral != null) {
       gateway.getRuntime().schedule(deferral, () -> redirectToMaster(pull));
     }
@@ -534,16 +555,29 @@ final class PullService {
   }
 
   private void sendMessages(Pull pull, List<byte[]> messages, long minOffset, long maxOffset) {
-    CompletableFuture<Boolean> check = mergedOffsets.checkResponse(pull, messages.size());
+    runAfterCheck(
+        pull,
+        messages.isEmpty() ? null : pauses.checkResponse(pull),
+        () ->
+            runAfterCheck(
+                pull,
+                mergedOffsets.checkResponse(pull, messages.size()),
+                () -> sendCheckedMessages(pull, messages, minOffset, maxOffset)));
+  }
+
+  /**
+   * Runs {@code step} if {@code check} is null or yields true. Otherwise the client pulls again.
+   */
+  private void runAfterCheck(Pull pull, @Nullable CompletableFuture<Boolean> check, Runnable step) {
     if (check == null) {
-      sendCheckedMessages(pull, messages, minOffset, maxOffset);
+      step.run();
       return;
     }
     var _ =
         check.whenComplete(
             (isValid, failure) -> {
               if (failure == null && isValid) {
-                sendCheckedMessages(pull, messages, minOffset, maxOffset);
+                step.run();
               } else {
                 pull.discardMessages();
                 gateway

@@ -1,7 +1,6 @@
 package io.pomelo.rocketmq.producer;
 
 import io.pomelo.connector.message.Envelope;
-import io.pomelo.connector.message.HostAddress;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
 import io.pomelo.connector.producer.SendAge;
@@ -51,7 +50,7 @@ record SendRequest(
     Envelope envelope =
         new Envelope(
             readBornTimeMs(request),
-            HostAddress.of(request.getConnection().getRemoteAddress()),
+            request.getConnection().getRemoteHost(),
             request.getInt(isVerbose ? "flag" : "h", 0),
             request.getInt(isVerbose ? "reconsumeTimes" : "j", 0));
     RocketMqMessage message =

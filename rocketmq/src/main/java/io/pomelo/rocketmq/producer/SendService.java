@@ -22,7 +22,9 @@ import io.pomelo.connector.producer.RemotingSender;
 import io.pomelo.connector.producer.SendRelay;
 import io.pomelo.connector.producer.SendRelay.Acknowledgement;
 import io.pomelo.connector.producer.SendWindows;
+import io.pomelo.connector.request.Futures;
 import io.pomelo.protocol.TopicNames;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
@@ -136,24 +138,26 @@ public final class SendService {
       request.getPrincipal().checkPermission(Privilege.PRODUCER_GROUP, send.producerGroup());
       sessions.addProducer(request, send.producerGroup());
     }
-    return gateway
-        .awaitPeerClocks()
-        .thenCompose(
-            _ ->
-                gateway
-                    .getNamespaces()
-                    .claimTopic(request.getPrincipal(), request.getNamespace(), send.topic()))
-        .thenCompose(_ -> gateway.loadMetadataWithTopic(send.topic()))
-        .thenCompose(
-            metadata ->
-                send.queueNumber() < 0
-                        || gateway
-                            .getQueues()
-                            .getTopic(send.topic(), request.getBrokerName())
-                            .acceptsSendsTo(send.queueNumber())
-                    ? CompletableFuture.completedFuture(metadata)
-                    : gateway.loadLatestMetadata())
-        .thenCompose(_ -> storeAndRespond(request, send, deadline, windowRelease));
+    CompletableFuture<ClusterMetadata> metadata =
+        gateway
+            .awaitPeerClocks()
+            .thenCompose(
+                _ ->
+                    gateway
+                        .getNamespaces()
+                        .claimTopic(request.getPrincipal(), request.getNamespace(), send.topic()))
+            .thenCompose(_ -> gateway.loadMetadataWithTopic(send.topic()))
+            .thenCompose(
+                cached ->
+                    send.queueNumber() < 0
+                            || gateway
+                                .getQueues()
+                                .getTopic(send.topic(), request.getBrokerName())
+                                .acceptsSendsTo(send.queueNumber())
+                        ? CompletableFuture.completedFuture(cached)
+                        : gateway.loadLatestMetadata());
+    return Futures.composeDirectly(
+        metadata, _ -> storeAndRespond(request, send, deadline, windowRelease));
   }
 
   private CompletableFuture<RemotingResponse> storeAndRespond(
@@ -179,6 +183,9 @@ public final class SendService {
                         send.producerGroup(), message.message(), attemptDeadline)
                     : producer.sendBefore(message.message(), attemptDeadline),
             windowRelease);
+    if (results.size() == 1) {
+      return results.getFirst().thenCompose(result -> createResponse(send, List.of(result)));
+    }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> collectResults(results))
         .thenCompose(acknowledgements -> createResponse(send, acknowledgements));
@@ -206,7 +213,6 @@ public final class SendService {
             .map(CompletableFuture::exceptionNow)
             .toList();
     if (!failures.isEmpty()
-        && results.size() > 1
         && failures.stream().filter(SendRefusedException.class::isInstance).count()
             < results.size()) {
       throw new RemotingException(

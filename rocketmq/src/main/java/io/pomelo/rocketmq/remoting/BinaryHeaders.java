@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The binary header format.
@@ -18,6 +19,10 @@ import java.util.Map;
  */
 final class BinaryHeaders {
   private static final int LANGUAGE_JAVA = 0;
+
+  /** All names and several values of a send have one character. */
+  private static final String[] ASCII_STRINGS =
+      IntStream.range(0, 128).mapToObj(Character::toString).toArray(String[]::new);
 
   private BinaryHeaders() {}
 
@@ -57,6 +62,9 @@ final class BinaryHeaders {
 
   /** Throws {@link IndexOutOfBoundsException} for a negative or excessive {@code length}. */
   private static String readString(ByteBuf source, int length) {
+    if (length == 1 && source.getByte(source.readerIndex()) >= 0) {
+      return ASCII_STRINGS[source.readByte()];
+    }
     String value = new String(source.array(), source.readerIndex(), length, UTF_8);
     source.skipBytes(length);
     return value;

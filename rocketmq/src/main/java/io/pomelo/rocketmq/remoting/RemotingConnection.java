@@ -2,6 +2,7 @@ package io.pomelo.rocketmq.remoting;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.pomelo.connector.message.HostAddress;
 import io.pomelo.connector.producer.SendOutcome;
 import io.pomelo.connector.producer.StockConnection;
 import io.pomelo.protocol.ByteBudget;
@@ -43,6 +44,7 @@ public final class RemotingConnection implements StockConnection {
   private final Channel channel;
   private final @Nullable SignatureVerifier verifier;
   private final InetSocketAddress remoteAddress;
+  private final HostAddress remoteHost;
   private final ConnectionBudgets budgets;
   private final RequestDispatcher dispatcher;
   private final ArrayDeque<Runnable> blockedTasks = new ArrayDeque<>();
@@ -69,6 +71,7 @@ public final class RemotingConnection implements StockConnection {
         channel.remoteAddress() instanceof InetSocketAddress address
             ? address
             : new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    remoteHost = HostAddress.of(remoteAddress);
   }
 
   /** Starts to pass the requests of {@code channel} to {@code dispatcher}. */
@@ -84,6 +87,10 @@ public final class RemotingConnection implements StockConnection {
 
   public InetSocketAddress getRemoteAddress() {
     return remoteAddress;
+  }
+
+  public HostAddress getRemoteHost() {
+    return remoteHost;
   }
 
   /**

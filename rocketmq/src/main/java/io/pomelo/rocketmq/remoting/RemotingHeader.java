@@ -14,6 +14,7 @@ public record RemotingHeader(
   public static final int ONE_WAY_FLAG = 2;
 
   public static final int VERSION_4_9_3 = 399;
+  public static final int VERSION_4_9_5 = 403;
   public static final int VERSION_5_0_0 = 413;
 
   /** The version that the adapter reports. */

@@ -16,10 +16,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * Reports the consumers of this node to its replica, for metrics and inspection. Consumers send
- * heartbeats to every node, so whichever leads knows them all.
+ * Reports the consumers of this node to its replica, for metrics, inspection and splits. Consumers
+ * send heartbeats to every node, so whichever leads knows them all.
  */
 final class MemberReporter {
   /** A report is repeated, since a subscription can be created or reloaded after it. */
@@ -52,7 +53,8 @@ final class MemberReporter {
     var _ =
         gateway
             .callLocalReplica(
-                Call.withEmptyResponse(FrameType.REPORT_MEMBERS, new ReportMembersRequest(counts)))
+                Call.withEmptyResponse(
+                    FrameType.REPORT_MEMBERS, new ReportMembersRequest(counts, listTopicIds())))
             .whenComplete(
                 (_, failure) -> {
                   if (failure != null
@@ -61,6 +63,16 @@ final class MemberReporter {
                   }
                 });
     return false;
+  }
+
+  private List<Integer> listTopicIds() {
+    return sessions.stream()
+        .flatMap(session -> session.getConsumers().stream())
+        .flatMap(consumer -> consumer.subscriptionTable().keySet().stream())
+        .distinct()
+        .flatMap(name -> Stream.ofNullable(gateway.getMetadata().findTopic(name)))
+        .map(TopicMetadata::topicId)
+        .toList();
   }
 
   private List<MemberCount> countMembers() {

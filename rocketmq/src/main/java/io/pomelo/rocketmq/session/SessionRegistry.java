@@ -25,7 +25,6 @@ import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,12 +45,6 @@ import tools.jackson.databind.JsonNode;
  */
 public final class SessionRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionRegistry.class);
-  private static final int NOTIFY_CONSUMER_IDS_CHANGED = 40;
-
-  /**
-   * Lets a member's heartbeats reach all brokers before the others ask one of them for the list.
-   */
-  private static final Duration NOTIFICATION_DELAY = Duration.ofMillis(50);
 
   /** Lets a client store a route before it rebalances. */
   private static final Duration ROUTE_UPDATE_DELAY = Duration.ofMillis(500);
@@ -86,7 +79,7 @@ public final class SessionRegistry {
   private final Map<String, Set<ClientSession>> consumersByGroup = new HashMap<>();
   private final Map<String, Set<ClientSession>> producersByGroup = new HashMap<>();
   private final Map<String, GroupSubscriptions> cachedSubscriptionsByGroup = new HashMap<>();
-  private final Set<String> groupsToNotify = new HashSet<>();
+  private final RebalanceScheduler rebalances;
   private final MemberReporter memberReporter;
   private final MemberMonitor memberMonitor;
   private final Map<String, SharedFilters> filtersByGroup = new HashMap<>();
@@ -96,6 +89,7 @@ public final class SessionRegistry {
   public SessionRegistry(Gateway gateway, long budgetBytes) {
     budget = new SessionBudget(budgetBytes);
     this.gateway = gateway;
+    rebalances = new RebalanceScheduler(gateway, consumersByGroup);
     memberReporter = new MemberReporter(gateway, sessions.values());
     memberMonitor = new MemberMonitor(gateway, this::requestRebalance);
     filterRefresh =
@@ -106,11 +100,7 @@ public final class SessionRegistry {
     dispatcher.registerHandler(RequestCode.HEART_BEAT, this::handleHeartbeat);
     dispatcher.registerSynchronousHandler(
         RequestCode.UNREGISTER_CLIENT, this::handleUnregistration);
-    dispatcher.registerSynchronousHandler(
-        RequestCode.GET_CONSUMER_LIST_BY_GROUP,
-        request ->
-            RemotingResponse.ofJson(
-                Map.of("consumerIdList", listMemberIds(getSession(request), request.getGroup()))));
+    dispatcher.registerHandler(RequestCode.GET_CONSUMER_LIST_BY_GROUP, this::handleMemberQuery);
     dispatcher.registerSynchronousHandler(
         RequestCode.CHECK_CLIENT_CONFIG, SessionRegistry::checkFilter);
   }
@@ -166,7 +156,7 @@ public final class SessionRegistry {
 
   /** See {@link SharedFilters#getExpressions}. */
   public Set<FilterExpression> getExpressions(String group, LocalQueue queue) {
-    return getSharedFilters(group).getExpressions(queue.topic(), queue.getHomeGroupId());
+    return getSharedFilters(group).getExpressions(queue);
   }
 
   private SharedFilters getSharedFilters(String group) {
@@ -224,16 +214,7 @@ public final class SessionRegistry {
 
   /** Makes the members of a consumer group rebalance now, instead of within 20 s. */
   public void requestRebalance(String group) {
-    if (groupsToNotify.add(group)) {
-      gateway
-          .getRuntime()
-          .schedule(
-              NOTIFICATION_DELAY,
-              () -> {
-                groupsToNotify.remove(group);
-                listConsumers(group).forEach(member -> sendNotification(member, group));
-              });
-    }
+    rebalances.requestRebalance(group);
   }
 
   /**
@@ -250,17 +231,13 @@ public final class SessionRegistry {
         if (session.updateLayoutVersion(topic.name(), topic.layoutVersion())) {
           gateway
               .getRuntime()
-              .schedule(ROUTE_UPDATE_DELAY, () -> sendNotification(session, consumer.groupName()));
+              .schedule(
+                  ROUTE_UPDATE_DELAY,
+                  () -> RebalanceScheduler.sendNotification(session, consumer.groupName()));
         }
         return;
       }
     }
-  }
-
-  private static void sendNotification(ClientSession member, String group) {
-    member
-        .getConnection()
-        .sendOneWay(NOTIFY_CONSUMER_IDS_CHANGED, Map.of("consumerGroup", group), List.of());
   }
 
   private ClientSession addSession(RemotingConnection connection, Principal principal) {
@@ -376,7 +353,7 @@ public final class SessionRegistry {
                   session.getNamespacesByGroup().put(group, parseNamespace(report));
                   if (authorizeConsumer(session, consumer)) {
                     addConsumer(session, consumer);
-                    sendNotification(session, group);
+                    RebalanceScheduler.sendNotification(session, group);
                     var _ = claimNames(session, group);
                   } else {
                     removeConsumer(session, group, /* mayReconnect= */ false);
@@ -504,6 +481,16 @@ public final class SessionRegistry {
     return RemotingResponse.EMPTY;
   }
 
+  /** The member's route, from another node, can announce a split that the cached metadata lacks. */
+  private CompletableFuture<RemotingResponse> handleMemberQuery(RemotingRequest request) {
+    ClientSession session = getSession(request);
+    String group = request.getGroup();
+    CompletableFuture<Void> refresh =
+        listConsumers(group).size() > 1 ? gateway.refreshMetadata() : CompletableFuture.allOf();
+    return refresh.thenApply(
+        _ -> RemotingResponse.ofJson(Map.of("consumerIdList", listMemberIds(session, group))));
+  }
+
   /**
    * Returns the client ids that share the group's queues. A consumer that is missing from the list
    * would drop its queues. After an error it keeps them.
@@ -517,6 +504,11 @@ public final class SessionRegistry {
       throw new RemotingException(
           ResponseCode.CONSUMER_NOT_ONLINE,
           "this connection has sent no heartbeat for consumer group '" + group + "'");
+    }
+    if (rebalances.isSuspended(group)) {
+      throw new RemotingException(
+          ResponseCode.SERVICE_NOT_AVAILABLE,
+          "the members of consumer group '" + group + "' keep their queues until a pending split");
     }
     List<ClientSession> members = listConsumers(group);
     List<ClientSession> responsive =
@@ -612,8 +604,9 @@ public final class SessionRegistry {
               .collect(Collectors.toSet());
       getSharedFilters(group).setLocalFilters(filters, withdrawn);
       requestRebalance(group);
-      memberReporter.reportChange();
     }
+    memberReporter.reportChange();
+    rebalances.startMetadataCheck();
   }
 
   private void removeProducer(ClientSession session, String group) {

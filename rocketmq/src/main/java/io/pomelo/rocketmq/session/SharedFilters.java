@@ -3,6 +3,7 @@ package io.pomelo.rocketmq.session;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.RequestException;
 import io.pomelo.connector.cluster.Gateway;
+import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.connector.settings.FilterExpression;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.ExchangeFiltersRequest;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,13 +26,28 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The filters of all members of one consumer group, including those that have sent this node no
- * heartbeat. The nodes exchange them through the leader of their broker group.
+ * heartbeat. The nodes exchange them through the leader of their broker group. While that group is
+ * unavailable, a queue that another group owns uses the filters of that group, whose nodes also
+ * receive the heartbeats.
  */
 final class SharedFilters {
   private static final Logger LOGGER = LoggerFactory.getLogger(SharedFilters.class);
 
   /** A node that was paused or disconnected for longer may have missed a new member. */
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+  /** Leaves time for a query of a queue's owner before the filters are outdated. */
+  private static final long OWNER_QUERY_AGE_NANOS = MAX_AGE_NANOS / 2;
+
+  private static final class OwnerFilters {
+    List<MemberFilter> filters = List.of();
+    long validUntilNanos;
+    boolean isQuerying;
+
+    OwnerFilters(long validUntilNanos) {
+      this.validUntilNanos = validUntilNanos;
+    }
+  }
 
   private final Gateway gateway;
   private final String consumerGroup;
@@ -46,6 +63,7 @@ final class SharedFilters {
 
   private final Set<Integer> queriedGroupIds = new HashSet<>();
   private final Map<String, Set<FilterExpression>> expressionsByTopic = new HashMap<>();
+  private final Map<Integer, OwnerFilters> filtersByOwnerId = new HashMap<>();
   private Set<MemberFilter> local = Set.of();
   private long validUntilNanos;
   private long changeCount;
@@ -81,10 +99,12 @@ final class SharedFilters {
   }
 
   /**
-   * Returns all members' filters of {@code topic}, or throws a retryable error until they are
-   * known.
+   * Returns all members' filters of the topic of {@code queue}, or throws a retryable error until
+   * they are known.
    */
-  Set<FilterExpression> getExpressions(TopicMetadata topic, int homeGroupId) {
+  Set<FilterExpression> getExpressions(LocalQueue queue) {
+    TopicMetadata topic = queue.topic();
+    int homeGroupId = queue.getHomeGroupId();
     wasUsed = true;
     if (isInheriting()) {
       topic.sealedRanges().forEach(range -> queryFormerGroup(range.groupId()));
@@ -96,13 +116,50 @@ final class SharedFilters {
     if (isOutdated) {
       startExchange();
     }
-    if (isOutdated || pendingQueryCount > 0) {
+    List<MemberFilter> ownerFilters =
+        queue.getGroupId() != gateway.getGroupId() && isQueryDue(validUntilNanos)
+            ? findOwnerFilters(queue.getGroupId())
+            : null;
+    if ((isOutdated && ownerFilters == null) || pendingQueryCount > 0) {
       throw new RequestException(
           ErrorCode.METADATA_STALE,
           "the node is still loading the filters of consumer group '" + consumerGroup + "'",
           false);
     }
-    return expressionsByTopic.getOrDefault(topic.name(), Set.of());
+    Set<FilterExpression> expressions = expressionsByTopic.getOrDefault(topic.name(), Set.of());
+    if (!isOutdated || ownerFilters == null) {
+      return expressions;
+    }
+    // The stored filters are omitted, since their leases would not end during the outage.
+    return Stream.concat(local.stream(), ownerFilters.stream())
+        .filter(filter -> filter.topic().equals(topic.name()))
+        .map(filter -> new FilterExpression(filter.type(), filter.text()))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isQueryDue(long expiryNanos) {
+    return expiryNanos - gateway.getMonotonicNanos() <= MAX_AGE_NANOS - OWNER_QUERY_AGE_NANOS;
+  }
+
+  /** Returns null until group {@code ownerId} has answered a recent query. */
+  private @Nullable List<MemberFilter> findOwnerFilters(int ownerId) {
+    long nowNanos = gateway.getMonotonicNanos();
+    OwnerFilters owner = filtersByOwnerId.computeIfAbsent(ownerId, _ -> new OwnerFilters(nowNanos));
+    if (!owner.isQuerying && isQueryDue(owner.validUntilNanos)) {
+      owner.isQuerying = true;
+      var _ =
+          callLeader(ownerId, List.of(), List.of())
+              .exceptionally(this::convertFailure)
+              .thenAccept(
+                  filters -> {
+                    owner.isQuerying = false;
+                    if (filters != null) {
+                      owner.filters = filters;
+                      owner.validUntilNanos = nowNanos + MAX_AGE_NANOS;
+                    }
+                  });
+    }
+    return nowNanos - owner.validUntilNanos < 0 ? owner.filters : null;
   }
 
   /** Renews the local filters and reloads the others, or returns false if nothing needs that. */

@@ -17,11 +17,14 @@ import io.pomelo.connector.message.HostAddress;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.consumer.KeyCandidates;
+import io.pomelo.protocol.consumer.NarrowKeySearchRequest;
+import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.ClientConnection;
-import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.protocol.inspection.Cursor;
@@ -32,6 +35,7 @@ import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
 import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.LayoutEditor;
 import io.pomelo.protocol.metadata.MetadataUpdateCache;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
@@ -62,19 +66,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Searches a queue whose scan takes 100 s of virtual time. */
+/** Searches a queue whose scan takes 100 s of virtual time, and which by default has no index. */
 class KeySearchTimeLimitTest {
   private static final String KEY = "order-1";
   private static final long FETCH_DURATION_MS = 100;
   private static final long MESSAGES_PER_SECOND = 5120;
   private static final long END_OFFSET = 100 * MESSAGES_PER_SECOND;
+  private static final long INDEX_PAGE_OFFSETS = 100_000;
   private static final long CLIENT_TIMEOUT_MS = 18_000;
 
   private long endOffset = END_OFFSET;
   private int requestedCount = 64;
+  private long indexedEndOffset;
+  private boolean hasOnlyOrderKeys;
+  private boolean hasShards = true;
+  private long findDurationMs;
   private final ManualRuntime runtime = new ManualRuntime(1);
   private final NavigableMap<Long, RecordContent> recordsByOffset = new TreeMap<>();
-  private final ClusterMetadata metadata =
+  private ClusterMetadata metadata =
       ClusterMetadata.createInitial(
               new UUID(1, 1), List.of(new NodeMetadata(0, 0, "node:7400", "node:7401")), List.of(0))
           .createTopic(
@@ -82,11 +91,9 @@ class KeySearchTimeLimitTest {
 
   @Test
   void searchReadsEveryPageOfTheOrderKeyIndex() {
-    for (long offset = 0; offset < 3; offset++) {
-      recordsByOffset.put(offset, new RecordContent(KEY, "", Map.of(), "body".getBytes(UTF_8)));
-    }
+    addOrderKeys(3);
 
-    assertThat(searchKey().bodyParts()).hasSize(3);
+    assertThat(listMatches(searchKey())).hasSize(3);
   }
 
   @Test
@@ -94,7 +101,7 @@ class KeySearchTimeLimitTest {
     addLookupKey(END_OFFSET - 1);
     addLookupKey(END_OFFSET - 12 * MESSAGES_PER_SECOND);
 
-    assertThat(searchKey().bodyParts()).hasSize(2);
+    assertThat(listMatches(searchKey())).hasSize(2);
   }
 
   @Test
@@ -110,10 +117,66 @@ class KeySearchTimeLimitTest {
   /** The Java client shows any result without a message as "no message". */
   @Test
   @ExpectedFailure(bug = "remoting-key-search-omits-messages", message = "messages with the key")
+  void searchFindsADistantMessageThatIsNotIndexedYet() {
+    addLookupKey(0);
+
+    assertThat(searchKey().bodyParts()).as("messages with the key").isNotEmpty();
+  }
+
+  @Test
   void searchFindsAMessageBeyondTheTimeLimit() {
+    indexedEndOffset = END_OFFSET;
     addLookupKey(0);
 
     assertThat(searchKey().bodyParts()).as("messages with the key").hasSize(1);
+  }
+
+  @Test
+  void searchReadsEveryPageOfTheKeyIndexAndScansTheRest() {
+    indexedEndOffset = END_OFFSET - 2 * MESSAGES_PER_SECOND;
+    LongStream.of(0, INDEX_PAGE_OFFSETS, indexedEndOffset - 1, indexedEndOffset, END_OFFSET - 1)
+        .forEach(this::addLookupKey);
+
+    RemotingResponse response = searchKey();
+
+    assertThat(response.remark()).isEmpty();
+    assertThat(response.bodyParts()).hasSize(5);
+  }
+
+  @Test
+  void indexedQueueWithoutTheKeyReportsThatNoMessageHasIt() {
+    indexedEndOffset = END_OFFSET;
+
+    assertThat(searchKey().code()).isEqualTo(ResponseCode.QUERY_NOT_FOUND);
+  }
+
+  @Test
+  void topicWithOnlyOrderKeysIsNotScanned() {
+    hasOnlyOrderKeys = true;
+    addOrderKeys(3);
+
+    RemotingResponse response = searchKey();
+
+    assertThat(response.remark()).isEmpty();
+    assertThat(response.bodyParts()).hasSize(3);
+  }
+
+  @Test
+  void slowSearchOfOrderKeysIsIncomplete() {
+    hasOnlyOrderKeys = true;
+    findDurationMs = 900;
+    addOrderKeys(20);
+
+    assertThat(searchKey().remark()).contains("incomplete", "time limit");
+  }
+
+  @Test
+  void groupBelowFormatVersion4IsScanned() {
+    hasShards = false;
+    indexedEndOffset = END_OFFSET;
+    addLookupKey(0);
+
+    assertThat(searchKey().remark()).contains("incomplete");
   }
 
   @Test
@@ -124,10 +187,15 @@ class KeySearchTimeLimitTest {
     RemotingResponse response = searchKey();
 
     assertThat(response.remark()).contains("incomplete", "time limit");
-    assertThat(listMessages(response))
+    assertThat(listMatches(response))
         .singleElement()
         .asString()
         .contains(KeySearch.INCOMPLETE_PROPERTY);
+    assertThat(listMessages(response))
+        .hasSize(2)
+        .last()
+        .asString()
+        .contains("UNIQ_KEY\1" + KeySearch.INCOMPLETE_ID, "KEYS\1" + KEY);
   }
 
   @Test
@@ -159,12 +227,27 @@ class KeySearchTimeLimitTest {
     return response.bodyParts().stream().map(bytes -> new String(bytes, UTF_8)).toList();
   }
 
+  private static List<String> listMatches(RemotingResponse response) {
+    return listMessages(response).stream()
+        .filter(message -> !message.contains(KeySearch.INCOMPLETE_ID))
+        .toList();
+  }
+
+  private void addOrderKeys(int count) {
+    for (long offset = 0; offset < count; offset++) {
+      recordsByOffset.put(offset, new RecordContent(KEY, "", Map.of(), "body".getBytes(UTF_8)));
+    }
+  }
+
   private void addLookupKey(long offset) {
     recordsByOffset.put(
         offset, new RecordContent("", "", Map.of("KEYS", KEY), "body".getBytes(UTF_8)));
   }
 
   private RemotingResponse searchKey() {
+    if (hasShards) {
+      metadata = new LayoutEditor(metadata).enableShards().build();
+    }
     runtime.addNode("node:7400", new ScriptedNode());
     ClusterClient cluster =
         new ClusterClient(
@@ -224,21 +307,44 @@ class KeySearchTimeLimitTest {
   private final class ScriptedNode implements RequestHandler {
     @Override
     public void handleRequest(Request request, ByteBuf body) {
-      if (request.type() == FrameType.GET_METADATA) {
-        long knownVersion = GetMetadataRequest.decode(body).knownVersion();
-        request.sendResponse(
-            new MetadataUpdateCache()
-                .getUpdateFor(Principal.NODE, metadata, new GetMetadataRequest(knownVersion)));
-      } else if (request.type() == FrameType.FIND_MESSAGES) {
-        request.sendResponse(findNextMessage(FindMessagesRequest.decode(body)));
-      } else if (request.type() == FrameType.FETCH) {
-        FetchRequest fetch = FetchRequest.decode(body);
-        runtime.schedule(
-            Duration.ofMillis(FETCH_DURATION_MS),
-            () -> request.sendResponse((Encodable) target -> writeEntries(target, fetch)));
-      } else {
-        request.sendError(ErrorCode.OVERLOADED, "scripted failure");
+      switch (request.type()) {
+        case GET_METADATA -> {
+          long knownVersion = GetMetadataRequest.decode(body).knownVersion();
+          request.sendResponse(
+              new MetadataUpdateCache()
+                  .getUpdateFor(Principal.NODE, metadata, new GetMetadataRequest(knownVersion)));
+        }
+        case FIND_MESSAGES -> {
+          Page<FoundMessage> page = findNextMessage(FindMessagesRequest.decode(body));
+          runtime.schedule(Duration.ofMillis(findDurationMs), () -> request.sendResponse(page));
+        }
+        case NARROW_KEY_SEARCH ->
+            request.sendResponse(findCandidates(NarrowKeySearchRequest.decode(body)));
+        case FETCH -> {
+          FetchRequest fetch = FetchRequest.decode(body);
+          runtime.schedule(
+              Duration.ofMillis(FETCH_DURATION_MS),
+              () -> request.sendResponse((Encodable) target -> writeEntries(target, fetch)));
+        }
+        default -> request.sendError(ErrorCode.OVERLOADED, "scripted failure");
       }
+    }
+
+    /** KeyIndexTest tests the real index. */
+    private KeyCandidates findCandidates(NarrowKeySearchRequest search) {
+      assertThat(search.wordHash()).isEqualTo(KeyHash.hashKey(KEY.getBytes(UTF_8)));
+      if (hasOnlyOrderKeys) {
+        return new KeyCandidates(true, search.startOffset(), List.of());
+      }
+      long indexedEnd = Math.min(indexedEndOffset, search.endOffset());
+      long startOffset = Math.max(search.startOffset(), indexedEnd - INDEX_PAGE_OFFSETS);
+      List<OffsetRange> ranges = new ArrayList<>();
+      recordsByOffset
+          .subMap(startOffset, indexedEnd)
+          .keySet()
+          .forEach(offset -> ranges.add(new OffsetRange(offset, offset + 1)));
+      ranges.add(new OffsetRange(indexedEnd, search.endOffset()));
+      return new KeyCandidates(false, startOffset, ranges);
     }
 
     /** A page has one message if its key's messages are large, or far apart in the queue. */

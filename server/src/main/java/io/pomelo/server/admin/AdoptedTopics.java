@@ -1,6 +1,7 @@
 package io.pomelo.server.admin;
 
 import io.pomelo.client.AdminClient;
+import io.pomelo.client.SubscriptionTotals;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
@@ -9,17 +10,28 @@ import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.support.ConcurrentTasks;
 import io.pomelo.server.support.Retries;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Creates the topics and subscriptions of an adopted group that the cluster lacks. */
 final class AdoptedTopics {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** Each creation takes several round trips, and the cluster may be in another region. */
+  private static final int CONCURRENT_CREATIONS = 16;
+
+  private record Subscription(TopicMetadata topic, String consumerGroup) {}
 
   private AdoptedTopics() {}
 
@@ -34,6 +46,13 @@ final class AdoptedTopics {
                 .map(node -> HostPort.parse(node.clientAddress()))
                 .toList());
     Map<Integer, Set<String>> groupsByTopicId = group.listSubscriptions();
+    Map<String, Set<String>> existingGroupsByTopic =
+        admin.getConsumerGroups().listSubscriptions().stream()
+            .collect(
+                Collectors.groupingBy(
+                    SubscriptionTotals::topic,
+                    Collectors.mapping(SubscriptionTotals::consumerGroup, Collectors.toSet())));
+    List<Subscription> missingSubscriptions = new ArrayList<>();
     List<String> createdNames = new ArrayList<>();
     for (TopicMetadata original : group.listTopics()) {
       TopicMetadata topic = metadata.findTopic(original.name());
@@ -44,9 +63,12 @@ final class AdoptedTopics {
         createdNames.add(topic.name());
       }
       for (String consumerGroup : groupsByTopicId.getOrDefault(original.topicId(), Set.of())) {
-        createSubscription(view, topic, consumerGroup);
+        if (!existingGroupsByTopic.getOrDefault(topic.name(), Set.of()).contains(consumerGroup)) {
+          missingSubscriptions.add(new Subscription(topic, consumerGroup));
+        }
       }
     }
+    createSubscriptions(view, missingSubscriptions);
     return createdNames;
   }
 
@@ -62,19 +84,47 @@ final class AdoptedTopics {
   }
 
   /** A consumer that starts at the latest message would otherwise skip its adopted backlog. */
+  private static void createSubscriptions(ClusterView view, List<Subscription> subscriptions)
+      throws IOException {
+    Map<Integer, NodeClient> leadersByGroupId = new ConcurrentHashMap<>();
+    Queue<Subscription> remaining = new ConcurrentLinkedQueue<>(subscriptions);
+    List<Exception> failures =
+        ConcurrentTasks.tryForEach(
+            IntStream.range(0, CONCURRENT_CREATIONS).boxed().toList(),
+            _ -> {
+              for (Subscription next = remaining.poll(); next != null; next = remaining.poll()) {
+                createSubscription(view, next, leadersByGroupId);
+              }
+            });
+    if (!failures.isEmpty()) {
+      throw new IOException(failures.getFirst().getMessage(), failures.getFirst());
+    }
+  }
+
   private static void createSubscription(
-      ClusterView view, TopicMetadata topic, String consumerGroup) throws IOException {
-    int groupId = topic.listGroupIds().getFirst();
+      ClusterView view, Subscription subscription, Map<Integer, NodeClient> leadersByGroupId)
+      throws IOException {
+    int groupId = subscription.topic().listGroupIds().getFirst();
     ChangeProgressRequest creation =
         new ChangeProgressRequest(
-            new SubscriptionId(consumerGroup, topic.topicId()),
+            new SubscriptionId(subscription.consumerGroup(), subscription.topic().topicId()),
             /* createsSubscription= */ true,
             ChangeProgressRequest.Action.ACKNOWLEDGE,
             List.of());
     Retries.runWithRetries(
         TIMEOUT,
-        () ->
-            view.createClient(view.fetchGroup(groupId).getLeader(groupId))
-                .sendRequest(FrameType.CHANGE_PROGRESS, creation, TIMEOUT));
+        () -> {
+          NodeClient leader = leadersByGroupId.get(groupId);
+          if (leader == null) {
+            leader = view.createClient(view.fetchGroup(groupId).getLeader(groupId));
+            leadersByGroupId.put(groupId, leader);
+          }
+          try {
+            leader.sendRequest(FrameType.CHANGE_PROGRESS, creation, TIMEOUT);
+          } catch (IOException e) {
+            leadersByGroupId.remove(groupId);
+            throw e;
+          }
+        });
   }
 }

@@ -167,17 +167,21 @@ public record ClusterView(
 
   /** Throws a refusal that names {@code feature} if the controller is below {@code version}. */
   public void checkControllerVersion(String feature, int version) throws IOException {
-    NodeMetadata leader = getLeader(CONTROLLER);
-    if (getVersion(leader).maxFormatVersion() >= version) {
-      try (RemoteReplica replica = new RemoteReplica(this, CONTROLLER, leader)) {
-        if (replica.describeLog().formatVersion() >= version) {
-          return;
-        }
-      }
+    if (!hasControllerVersion(version)) {
+      throw NodeReplacement.newRefusal(
+          "%s needs format version %d in the controller; finish the upgrade with 'pomelo cluster finalize-upgrade'"
+              .formatted(feature, version));
     }
-    throw NodeReplacement.newRefusal(
-        "%s needs format version %d in the controller; finish the upgrade with 'pomelo cluster finalize-upgrade'"
-            .formatted(feature, version));
+  }
+
+  boolean hasControllerVersion(int version) throws IOException {
+    NodeMetadata leader = getLeader(CONTROLLER);
+    if (getVersion(leader).maxFormatVersion() < version) {
+      return false;
+    }
+    try (RemoteReplica replica = new RemoteReplica(this, CONTROLLER, leader)) {
+      return replica.describeLog().formatVersion() >= version;
+    }
   }
 
   public NodeMetadata getNode(int nodeId) {

@@ -173,6 +173,16 @@ final class ExcludedGroup implements Closeable {
     return offsetsByQueueId;
   }
 
+  /** Returns the current end offset of each queue id. */
+  Map<Integer, Long> findEndOffsets() throws IOException {
+    Map<Integer, Long> offsetsByQueueId = new HashMap<>();
+    for (TopicMetadata topic : description.topics()) {
+      describeQueues(topic, "")
+          .forEach(queue -> offsetsByQueueId.put(queue.queueId(), queue.endOffset()));
+    }
+    return offsetsByQueueId;
+  }
+
   private List<QueueDescription> describeQueues(TopicMetadata topic, String consumerGroup)
       throws IOException {
     return DescribeQueuesResponse.decode(

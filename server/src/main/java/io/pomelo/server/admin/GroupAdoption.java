@@ -5,7 +5,6 @@ import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.SendResult;
-import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.protocol.inspection.MessageState;
@@ -63,8 +62,8 @@ public final class GroupAdoption implements Closeable {
   private final PomeloClient client;
   private final NodeConnector connector;
 
-  /** Selects the records that the cluster lacks, by the id that their sender has received. */
-  private final Predicate<MessageId> filter;
+  /** Selects the records that the cluster lacks. */
+  private final Predicate<StoredRecord> filter;
 
   private Consumer<TopicKey> keyListener = _ -> {};
 
@@ -78,7 +77,7 @@ public final class GroupAdoption implements Closeable {
       ExcludedGroup group,
       PomeloClient client,
       NodeConnector connector,
-      @Nullable Predicate<MessageId> fencedFilter)
+      @Nullable Predicate<StoredRecord> fencedFilter)
       throws IOException {
     filter = Objects.requireNonNullElse(fencedFilter, _ -> true);
     this.connector = connector;
@@ -100,7 +99,7 @@ public final class GroupAdoption implements Closeable {
     heldMessages.clear();
     transactionsByPosition.clear();
     group.readHeldMessages(heldMessages::add);
-    heldMessages.removeIf(held -> !filter.test(held.id()));
+    heldMessages.removeIf(held -> !filter.test(held));
     heldMessages.sort(Comparator.comparingLong(held -> held.found().position()));
     for (StoredRecord held : heldMessages) {
       if (held.found().state() == MessageState.HALF) {
@@ -135,7 +134,7 @@ public final class GroupAdoption implements Closeable {
       HostPort leader,
       int groupId,
       PomeloClient client,
-      Predicate<MessageId> filter)
+      Predicate<StoredRecord> filter)
       throws IOException {
     return createAdoption(
         ExcludedGroup.connectToLeader(connector, List.of(leader), groupId),
@@ -148,7 +147,7 @@ public final class GroupAdoption implements Closeable {
       ExcludedGroup group,
       PomeloClient client,
       NodeConnector connector,
-      @Nullable Predicate<MessageId> fencedFilter)
+      @Nullable Predicate<StoredRecord> fencedFilter)
       throws IOException {
     try {
       return new GroupAdoption(group, client, connector, fencedFilter);
@@ -235,7 +234,12 @@ public final class GroupAdoption implements Closeable {
 
   /** Advances each offset beyond the messages that it has sent. */
   private void sendQueues(Map<Integer, Long> offsetsByQueueId, Sender sender) throws IOException {
+    // Most queues have no backlog, and a read of each would take a round trip.
+    Map<Integer, Long> endOffsetsByQueueId = group.findEndOffsets();
     for (Map.Entry<Integer, Long> entry : offsetsByQueueId.entrySet()) {
+      if (entry.getValue() >= endOffsetsByQueueId.getOrDefault(entry.getKey(), Long.MAX_VALUE)) {
+        continue;
+      }
       group.readQueue(
           entry.getKey(),
           entry.getValue(),
@@ -265,7 +269,7 @@ public final class GroupAdoption implements Closeable {
     }
 
     void sendRecord(StoredRecord stored) throws IOException {
-      if (!filter.test(stored.id())) {
+      if (!filter.test(stored)) {
         return;
       }
       TopicMetadata topic = stored.location().topic();

@@ -2,7 +2,6 @@ package io.pomelo.server.admin;
 
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
-import io.pomelo.client.cluster.MessageId;
 import io.pomelo.protocol.region.Region;
 import io.pomelo.protocol.region.RegionReport;
 import io.pomelo.protocol.region.ReplicaReport;
@@ -136,13 +135,20 @@ public final class RegionRejoin implements Closeable {
               leader.getValue().getAddress(),
               leader.getKey(),
               client,
-              this::isUnshipped));
+              record -> isUnshipped(record, leader.getKey())));
     }
   }
 
-  /** A record that has moved counts by the id that its first group gave it. */
-  private boolean isUnshipped(MessageId id) {
-    return id.position() >= forksByGroupId.getOrDefault(id.groupId(), Fork.UNKNOWN).recordId();
+  /**
+   * A record that has moved counts by the id that its first group gave it. If that group was
+   * removed before the failover, it counts by its copy in the group {@code ownerGroupId}.
+   */
+  private boolean isUnshipped(ExcludedGroup.StoredRecord record, int ownerGroupId) {
+    Fork originFork = forksByGroupId.get(record.id().groupId());
+    return originFork != null
+        ? record.id().position() >= originFork.recordId()
+        : record.found().position()
+            >= Objects.requireNonNull(forksByGroupId.get(ownerGroupId)).recordId();
   }
 
   /** Returns the open transactions that only the fenced region has; the operator decides them. */

@@ -159,9 +159,13 @@ public record RegionView(
     }
   }
 
-  /** Returns whether a switchover or a failover has been decided, and has yet to reach a group. */
+  /**
+   * Returns whether a switchover or a failover has been decided, and has yet to reach a group. A
+   * group without standby nodes was added later, and does not serve until it has the metadata.
+   */
   boolean isSwitching() {
     return listRaftGroupIds().stream()
+        .filter(groupId -> !plan.getStandby().listMembers(groupId).isEmpty())
         .filter(groupId -> findLeader(plan.getPrimary(), groupId, State.SERVING).isEmpty())
         .anyMatch(
             groupId ->

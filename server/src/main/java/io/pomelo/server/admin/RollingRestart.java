@@ -1,5 +1,6 @@
 package io.pomelo.server.admin;
 
+import io.pomelo.client.AdminClient;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.NodeMetadata;
@@ -26,6 +27,9 @@ import java.util.function.Consumer;
  * so an interrupted restart leaves at most one batch to its supervisors.
  */
 public final class RollingRestart {
+  /** A batch waits for its nodes to stop, and then for the health of the cluster. */
+  private static final int WAITS_PER_BATCH = 2;
+
   /** They do not weaken a majority, and a restart may be their remedy. */
   private static final Set<HealthCause> TOLERATED_CAUSES =
       EnumSet.of(
@@ -83,10 +87,15 @@ public final class RollingRestart {
         .toList();
   }
 
+  /** Pauses automatic replacement through {@code admin}. After a failure, that pause expires. */
   public void restartBatches(
-      List<RestartPlan.Batch> batches, Restarter restarter, Consumer<RestartPlan.Batch> listener)
+      AdminClient admin,
+      List<RestartPlan.Batch> batches,
+      Restarter restarter,
+      Consumer<RestartPlan.Batch> listener)
       throws IOException, InterruptedException {
     List<List<Integer>> plannedMemberIds = listMemberIds();
+    ReplacementPause pause = new ReplacementPause(admin);
     List<Integer> restartedIds = new ArrayList<>();
     awaitHealth("no node was restarted");
     for (RestartPlan.Batch batch : batches) {
@@ -95,6 +104,7 @@ public final class RollingRestart {
             "the groups or the controller changed after the restart of nodes %s; repeat the command"
                 .formatted(restartedIds));
       }
+      pause.extendPause(view, timeout.multipliedBy(WAITS_PER_BATCH));
       listener.accept(batch);
       restarter.restartNodes(batch.nodeIds());
       restartedIds.addAll(batch.nodeIds());
@@ -102,6 +112,7 @@ public final class RollingRestart {
           "only nodes %s were stopped; check that a supervisor has started nodes %s again"
               .formatted(restartedIds, batch.nodeIds()));
     }
+    pause.endPause();
   }
 
   /** A {@link Restarter} for nodes that a supervisor starts when they have exited. */

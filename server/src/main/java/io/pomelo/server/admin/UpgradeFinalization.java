@@ -3,6 +3,7 @@ package io.pomelo.server.admin;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.server.config.HostPort;
 import io.pomelo.server.support.Retries;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,10 +12,28 @@ import java.util.Map;
 
 /** Raises the format version of a cluster whose nodes all run this release. */
 public final class UpgradeFinalization {
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
+
   private final ClusterView view;
 
   private UpgradeFinalization(ClusterView view) {
     this.view = view;
+  }
+
+  /** Throws a refusal that names {@code feature} unless the controller has format version 4. */
+  public static void checkFinalized(
+      NodeConnector connector, List<HostPort> addresses, String feature) throws IOException {
+    try {
+      Retries.runWithRetries(
+          ELECTION_TIMEOUT,
+          () ->
+              ClusterView.fetchView(connector, addresses)
+                  .checkControllerVersion(feature, FormatVersion.V4));
+    } catch (IOException e) {
+      throw new IOException(
+          feature + " needs format version 4, so the cluster must be running: " + e.getMessage(),
+          e);
+    }
   }
 
   /** Checks, without changing anything, that every member of a group runs this release. */

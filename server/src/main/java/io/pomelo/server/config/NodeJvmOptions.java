@@ -19,6 +19,11 @@ public final class NodeJvmOptions {
         // An object that survives one collection belongs to the state, so copying it again only
         // adds to pauses.
         "-XX:MaxTenuringThreshold=1",
+        // Less inlining halves the compiler's CPU time after a start or a change of leader; see
+        // journal/failover-warm-up.md.
+        "-XX:InlineSmallCode=1000",
+        "-XX:FreqInlineSize=100",
+        "-XX:MaxInlineLevel=6",
         // The option for huge pages exists only on Linux.
         "-XX:+IgnoreUnrecognizedVMOptions",
         isLarge ? "-XX:+UseTransparentHugePages" : "-XX:-UseTransparentHugePages",

@@ -158,7 +158,11 @@ final class ConsoleQuery {
           isExact
               ? row
               : new ConsumerGroupTotals(
-                  row.name(), countMembers(row.name()), row.lag(), row.blockedKeyCount()));
+                  row.name(),
+                  countMembers(row.name()),
+                  row.lag(),
+                  row.blockedKeyCount(),
+                  row.paused()));
     }
     return rows;
   }
@@ -176,7 +180,8 @@ final class ConsoleQuery {
                         part.consumerGroup(),
                         part.memberCount(),
                         part.lag(),
-                        part.blockedKeyCount()))
+                        part.blockedKeyCount(),
+                        part.paused()))
             .toList(),
         MAX_ROWS);
   }

@@ -130,12 +130,18 @@ public record ClusterDirectory(Path path) {
     ClusterDirectory first = getFirstRegion();
     for (ClusterDirectory region : List.of(first, first.getSecondRegion())) {
       if (region.equals(first) || region.hasCluster()) {
-        region.readConfigs().stream()
-            .filter(config -> !region.isRemoved(config.nodeId()))
-            .forEach(config -> addresses.add(config.clientAddress()));
+        addresses.addAll(region.listRegionAddresses());
       }
     }
     return addresses;
+  }
+
+  /** Like {@link #listClientAddresses}, without the nodes of the other region. */
+  public List<HostPort> listRegionAddresses() throws IOException {
+    return readConfigs().stream()
+        .filter(config -> !isRemoved(config.nodeId()))
+        .map(NodeConfig::clientAddress)
+        .toList();
   }
 
   /** Returns the nodes of the groups that were added after {@code topology}, and not removed. */

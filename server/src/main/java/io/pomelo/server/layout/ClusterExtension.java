@@ -9,14 +9,25 @@ import io.pomelo.server.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the configuration of new groups and spares to a {@link ClusterDirectory}. */
 public final class ClusterExtension {
+
+  /** Refuses {@code feature} while the cluster can be rolled back to release 0.3.0. */
+  @FunctionalInterface
+  public interface UpgradeCheck {
+    void checkFinalized(String feature) throws IOException;
+  }
 
   private ClusterExtension() {}
 
@@ -29,7 +40,8 @@ public final class ClusterExtension {
    * @param hosts at least one for each replica, or those of a local cluster
    */
   public static List<NodeConfig> writeGroups(
-      ClusterDirectory directory, List<ClusterHost> hosts, int groupCount) throws IOException {
+      ClusterDirectory directory, List<ClusterHost> hosts, int groupCount, UpgradeCheck upgrade)
+      throws IOException {
     List<NodeConfig> existing = directory.readConfigs();
     int replicaCount = ClusterShape.countReplicas(existing);
     int nodeCount = new ClusterShape(groupCount, replicaCount, 0).countNodes();
@@ -41,12 +53,14 @@ public final class ClusterExtension {
         hosts,
         IntStream.range(0, nodeCount)
             .mapToObj(index -> firstGroupId + index / replicaCount)
-            .toList());
+            .toList(),
+        upgrade);
   }
 
   /** As {@link #writeGroups}, for spares. They are spread over the zones of {@code hosts}. */
   public static List<NodeConfig> writeSpares(
-      ClusterDirectory directory, List<ClusterHost> hosts, int spareCount) throws IOException {
+      ClusterDirectory directory, List<ClusterHost> hosts, int spareCount, UpgradeCheck upgrade)
+      throws IOException {
     List<NodeConfig> existing = directory.readConfigs();
     ClusterShape.checkRange(
         "spare count", spareCount, 1, BootstrapPlan.MAX_CLUSTER_SIZE - existing.size());
@@ -57,7 +71,11 @@ public final class ClusterExtension {
               + " is incomplete; repeat 'pomelo cluster add-group' first");
     }
     return writeNodes(
-        directory, existing, hosts, Collections.nCopies(spareCount, NodeMetadata.NO_GROUP));
+        directory,
+        existing,
+        hosts,
+        Collections.nCopies(spareCount, NodeMetadata.NO_GROUP),
+        upgrade);
   }
 
   /**
@@ -109,7 +127,8 @@ public final class ClusterExtension {
       ClusterDirectory directory,
       List<NodeConfig> existing,
       List<ClusterHost> hosts,
-      List<Integer> groupIds)
+      List<Integer> groupIds,
+      UpgradeCheck upgrade)
       throws IOException {
     int firstNodeId = existing.size();
     int endNodeId = firstNodeId + groupIds.size();
@@ -144,9 +163,16 @@ public final class ClusterExtension {
       configs.add(NodeConfig.parse(settings));
       added.add(settings);
     }
-    divideDisks(directory, configs, added);
+    SortedMap<Integer, Settings> changed = divideDisks(directory, configs, added);
     for (int nodeId = firstNodeId; nodeId < endNodeId; nodeId++) {
-      directory.addNode(nodeId, added.get(nodeId - firstNodeId));
+      changed.put(nodeId, added.get(nodeId - firstNodeId));
+    }
+    Optional<String> feature = findNewFeature(changed.values());
+    if (feature.isPresent() && findNewFeature(directory.readSettings()).isEmpty()) {
+      upgrade.checkFinalized(feature.get());
+    }
+    for (Map.Entry<Integer, Settings> node : changed.entrySet()) {
+      directory.addNode(node.getKey(), node.getValue());
     }
     List<NodeConfig> addedConfigs = directory.readConfigs().subList(firstNodeId, endNodeId);
     new ClusterSecurity(directory).secureAddedNodes(addedConfigs);
@@ -154,14 +180,28 @@ public final class ClusterExtension {
     return addedConfigs;
   }
 
+  /** Names a value that this class writes, and that release 0.3.0 cannot read in a node.yaml. */
+  private static Optional<String> findNewFeature(Collection<Settings> nodes) {
+    if (nodes.stream().map(NodeConfig::parse).anyMatch(NodeConfig::isSpare)) {
+      return Optional.of("a spare");
+    }
+    return nodes.stream()
+        .flatMap(node -> node.findText(Setting.DISK_BUDGET).stream())
+        .filter(budget -> budget.endsWith("%"))
+        .findFirst()
+        .map(budget -> "disk-budget " + budget + ", the default of nodes that share a host,");
+  }
+
   /**
-   * Sets the disk shares of {@code added}, which belong to the last of {@code configs}, and lowers
-   * those of the existing nodes on their hosts. A budget that an operator has chosen stays.
+   * Sets the disk shares of {@code added}, which belong to the last of {@code configs}. Returns the
+   * settings of the existing nodes whose shares that lowers, by node id. A budget that an operator
+   * has chosen stays.
    */
-  private static void divideDisks(
+  private static SortedMap<Integer, Settings> divideDisks(
       ClusterDirectory directory, List<NodeConfig> configs, List<Settings> added)
       throws IOException {
     List<NodeConfig> existing = configs.subList(0, configs.size() - added.size());
+    SortedMap<Integer, Settings> lowered = new TreeMap<>();
     boolean hasDefaultTemplate =
         DiskShares.hasDefaultShare(added.getFirst(), countNeighbors(existing.getLast(), existing));
     for (NodeConfig node : configs) {
@@ -176,9 +216,10 @@ public final class ClusterExtension {
       int previousCount = countNeighbors(node, existing);
       if (nodeCount > previousCount && DiskShares.hasDefaultShare(settings, previousCount)) {
         DiskShares.setShare(settings, nodeCount);
-        directory.addNode(node.nodeId(), settings);
+        lowered.put(node.nodeId(), settings);
       }
     }
+    return lowered;
   }
 
   /** Includes {@code node} itself. */

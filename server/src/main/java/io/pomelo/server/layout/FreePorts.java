@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Selects loopback ports for a cluster whose caller does not care which ones it gets.
@@ -20,18 +22,22 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class FreePorts {
   // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
   private static final int MIN_BASE_PORT = 10_000;
-  private static final int MAX_BASE_PORT = 19_000;
+  private static final int MAX_BASE_PORT = 32_000;
 
   // Scattered small selections leave no long gap, so large ones have a range of their own.
+  private static final int MIN_LARGE_BASE_PORT = 26_000;
   private static final int MIN_LARGE_PORT_COUNT = 48;
   private static final int MAX_LARGE_PORT_COUNT = 768;
-  private static final int LARGE_RANGE_OFFSET = 13_000;
 
-  private static final int MAX_ATTEMPT_COUNT = 100;
+  private static final int RANDOM_ATTEMPT_COUNT = 100;
   private static final int BLOCK_SIZE = ClusterLayout.PORTS_PER_NODE;
 
-  /** Bounds the sockets and ports that a process with many successive clusters retains. */
+  // These bound the sockets and ports that a process with many successive clusters retains.
   private static final int MAX_RESERVATION_COUNT = 32;
+  static final int MAX_RESERVED_PORT_COUNT = 512;
+
+  /** A cluster and its standby stay reserved, whatever their size. */
+  private static final int MIN_RESERVATION_COUNT = 2;
 
   private static final Queue<List<DatagramSocket>> RESERVATIONS = new ArrayDeque<>();
 
@@ -41,26 +47,35 @@ public final class FreePorts {
    * Returns the first of {@code portCount} consecutive ports that are free now, and reserves them.
    */
   public static synchronized int findBasePort(int portCount) throws IOException {
-    int offset =
-        portCount >= MIN_LARGE_PORT_COUNT && portCount <= MAX_LARGE_PORT_COUNT
-            ? LARGE_RANGE_OFFSET
-            : 0;
-    int minBasePort = MIN_BASE_PORT + offset;
-    int maxBasePort = MAX_BASE_PORT + offset;
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      int basePort =
-          ThreadLocalRandom.current().nextInt(minBasePort, maxBasePort) / BLOCK_SIZE * BLOCK_SIZE;
-      if (reservePorts(basePort, basePort + portCount)) {
-        return basePort;
-      }
-    }
-    throw new IOException(
-        "found no "
-            + portCount
-            + " consecutive free ports that start between "
-            + minBasePort
-            + " and "
-            + maxBasePort);
+    return selectBasePort(portCount, basePort -> reservePorts(basePort, basePort + portCount));
+  }
+
+  /** Returns the first candidate for which {@code tryReservation} returns true. */
+  static int selectBasePort(int portCount, IntPredicate tryReservation) throws IOException {
+    int maxBasePort = portCount <= MAX_LARGE_PORT_COUNT ? MAX_BASE_PORT : MIN_LARGE_BASE_PORT;
+    boolean isLarge = portCount >= MIN_LARGE_PORT_COUNT && portCount <= MAX_LARGE_PORT_COUNT;
+    // Random candidates come first, so that ports which have just been released are rarely reused.
+    IntStream randomPorts =
+        ThreadLocalRandom.current()
+            .ints(
+                RANDOM_ATTEMPT_COUNT,
+                isLarge ? MIN_LARGE_BASE_PORT : MIN_BASE_PORT,
+                isLarge ? MAX_BASE_PORT : MIN_LARGE_BASE_PORT)
+            .map(port -> port / BLOCK_SIZE * BLOCK_SIZE);
+    IntStream allPorts =
+        IntStream.iterate(MIN_BASE_PORT, port -> port < maxBasePort, port -> port + BLOCK_SIZE);
+    return IntStream.concat(randomPorts, allPorts)
+        .filter(tryReservation)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "found no %d consecutive free ports that start between %d and %d"
+                        .formatted(portCount, MIN_BASE_PORT, maxBasePort)));
+  }
+
+  static synchronized int countReservedPorts() {
+    return RESERVATIONS.stream().mapToInt(List::size).sum() * BLOCK_SIZE;
   }
 
   private static boolean reservePorts(int firstPort, int endPort) {
@@ -78,7 +93,9 @@ public final class FreePorts {
       return false;
     }
     RESERVATIONS.add(sockets);
-    if (RESERVATIONS.size() > MAX_RESERVATION_COUNT) {
+    while (RESERVATIONS.size() > MAX_RESERVATION_COUNT
+        || (RESERVATIONS.size() > MIN_RESERVATION_COUNT
+            && countReservedPorts() > MAX_RESERVED_PORT_COUNT)) {
       RESERVATIONS.remove().forEach(DatagramSocket::close);
     }
     return true;

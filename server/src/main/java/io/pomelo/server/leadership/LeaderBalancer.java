@@ -98,17 +98,18 @@ public final class LeaderBalancer {
       return fasterNodeId;
     }
     Integer nodeId = findPreferredNodeId();
-    return nodeId == null || replica.getStolenPercent(nodeId) >= HIGH_STOLEN_PERCENT
+    return nodeId == null || replica.getLeadership().getStolenPercent(nodeId) >= HIGH_STOLEN_PERCENT
         ? null
         : nodeId;
   }
 
   private boolean canLead(int nodeId) {
-    return replica.isFollowerReadyToLead(nodeId) && !replica.isFollowerSlow(nodeId);
+    return replica.getLeadership().isFollowerReadyToLead(nodeId)
+        && !replica.getLeadership().isFollowerSlow(nodeId);
   }
 
   private @Nullable Integer findFasterNodeId() {
-    int stolenPercent = replica.getStolenPercent(replica.getLeaderId());
+    int stolenPercent = replica.getLeadership().getStolenPercent(replica.getLog().getLeaderId());
     if (stolenPercent < HIGH_STOLEN_PERCENT) {
       return null;
     }
@@ -118,8 +119,9 @@ public final class LeaderBalancer {
         .filter(this::canLead)
         .filter(
             nodeId ->
-                replica.getStolenPercent(nodeId) <= stolenPercent - MIN_STOLEN_PERCENT_DIFFERENCE)
-        .min(Comparator.comparingInt(replica::getStolenPercent))
+                replica.getLeadership().getStolenPercent(nodeId)
+                    <= stolenPercent - MIN_STOLEN_PERCENT_DIFFERENCE)
+        .min(Comparator.comparingInt(replica.getLeadership()::getStolenPercent))
         .orElse(null);
   }
 
@@ -132,11 +134,14 @@ public final class LeaderBalancer {
     if (zoneMemberIds.isEmpty()
         || (preferredNodeId != null
             && zoneMemberIds.contains(preferredNodeId)
-            && replica.isFollowerReadyToLead(preferredNodeId))) {
+            && replica.getLeadership().isFollowerReadyToLead(preferredNodeId))) {
       return preferredNodeId;
     }
-    return zoneMemberIds.contains(replica.getLeaderId())
+    return zoneMemberIds.contains(replica.getLog().getLeaderId())
         ? null
-        : zoneMemberIds.stream().filter(replica::isFollowerReadyToLead).findFirst().orElse(null);
+        : zoneMemberIds.stream()
+            .filter(replica.getLeadership()::isFollowerReadyToLead)
+            .findFirst()
+            .orElse(null);
   }
 }

@@ -51,6 +51,7 @@ public final class LeaderWatch {
   }
 
   private static boolean isCurrent(KnownLeader known, Replica<?> replica) {
-    return known.leaderId() == replica.getLeaderId() && known.term() == replica.getStatus().term();
+    return known.leaderId() == replica.getLog().getLeaderId()
+        && known.term() == replica.getStatus().term();
   }
 }

@@ -16,14 +16,15 @@ public final class TransferHandler {
    */
   public static boolean handleRequest(Request request, Replica<?> replica, int targetNodeId) {
     if (!replica.isLeader()) {
-      request.sendError(ErrorCode.NOT_LEADER, replica.getLeaderId(), "the node does not lead");
+      request.sendError(
+          ErrorCode.NOT_LEADER, replica.getLog().getLeaderId(), "the node does not lead");
       return false;
     }
-    if (targetNodeId == replica.getLeaderId()) {
+    if (targetNodeId == replica.getLog().getLeaderId()) {
       request.sendResponse(Encodable.EMPTY);
       return true;
     }
-    if (!replica.isFollowerReadyToLead(targetNodeId)) {
+    if (!replica.getLeadership().isFollowerReadyToLead(targetNodeId)) {
       throw new PomeloException(
           ErrorCode.REPLICA_UNAVAILABLE,
           "node "

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /** A node's object store, and the threads for its requests. An idle thread ends. */
 public final class NodeStore implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeStore.class);
-  private static final int READER_COUNT = 16;
+  private static final int READER_COUNT = 32;
 
   /** The objects of one upload, a deletion and a check. */
   private static final int WRITER_COUNT = 5;

@@ -71,7 +71,7 @@ final class S3ObjectStore implements ObjectStore {
   /** Takes the region and the credentials from the SDK's standard chains. */
   static ObjectStore openBucket(StoreLocation.Bucket location) {
     // The JDK keeps only 5 idle connections to a server by default.
-    System.getProperties().putIfAbsent("http.maxConnections", "32");
+    System.getProperties().putIfAbsent("http.maxConnections", "40");
     return new S3ObjectStore(
         location,
         () -> DefaultAwsRegionProviderChain.builder().build().getRegion(),

@@ -68,7 +68,7 @@ final class RegionCoordinator {
   }
 
   void publishRegion() {
-    if (leader.getUnappliedBytes() == 0 && !isPublished()) {
+    if (leader.getLog().getUnappliedBytes() == 0 && !isPublished()) {
       leader
           .getStateMachine()
           .proposeRegionChange(store.getLocalRegion().translateTopology(getTopology()));
@@ -205,7 +205,7 @@ final class RegionCoordinator {
       throw newRefusal(describeFence());
     }
     // An unapplied command may add a group or start a replacement.
-    if (leader.getUnappliedBytes() > 0) {
+    if (leader.getLog().getUnappliedBytes() > 0) {
       throw newDelay("the controller is applying another change");
     }
     if (leader.getStateMachine().isReplacingNodes()) {

@@ -84,7 +84,7 @@ final class RegionStatus {
         Math.max(replica.getStatus().term(), log.last().term()),
         log.last().endPosition(),
         Math.max(0, role.getDataTimeMs()),
-        replica.getStandbyLagMs(),
+        replica.getLog().getStandbyLagMs(),
         computeLagBytes(replica),
         forkPosition,
         forkPosition < 0 ? -1 : toRecordId.applyAsLong(forkPosition));
@@ -120,7 +120,7 @@ final class RegionStatus {
   }
 
   private static long computeLagBytes(Replica<?> replica) {
-    return Math.max(0, replica.getAppliedPosition() - replica.getStandbyPosition());
+    return Math.max(0, replica.getAppliedPosition() - replica.getLog().getStandbyPosition());
   }
 
   /** {@code problems} are those that the controller's leader sees in the standby region. */
@@ -145,7 +145,8 @@ final class RegionStatus {
         .ifPresent(
             leader -> {
               samples.add(
-                  MetricSample.ofDuration(Metric.STANDBY_LAG_SECONDS, leader.getStandbyLagMs()));
+                  MetricSample.ofDuration(
+                      Metric.STANDBY_LAG_SECONDS, leader.getLog().getStandbyLagMs()));
               samples.add(MetricSample.ofCount(Metric.STANDBY_LAG_BYTES, computeLagBytes(leader)));
               checkLag(leader, host.getDescriptor().groupId(), issues);
             });
@@ -155,7 +156,7 @@ final class RegionStatus {
   }
 
   private static void checkLag(Replica<?> leader, int groupId, List<HealthIssue> issues) {
-    long lagMs = leader.getStandbyLagMs();
+    long lagMs = leader.getLog().getStandbyLagMs();
     if (lagMs > MAX_HEALTHY_LAG_MS) {
       issues.add(
           new HealthIssue(

@@ -63,9 +63,11 @@ public final class ClusterRestore {
   public static ClusterRestore verifyBackup(BackupDirectory backup, @Nullable Integer number)
       throws IOException {
     List<Integer> numbers = backup.listNumbers();
+    if (number == null && numbers.isEmpty()) {
+      throw new IOException(backup + " holds no backup: it has no backup-NUMBER.manifest");
+    }
     ClusterRestore restore =
-        new ClusterRestore(
-            backup, Objects.requireNonNullElse(number, numbers.isEmpty() ? 1 : numbers.getLast()));
+        new ClusterRestore(backup, number == null ? numbers.getLast() : number);
     restore.verifyContent(new HashSet<>());
     return restore;
   }

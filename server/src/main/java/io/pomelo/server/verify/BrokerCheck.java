@@ -177,6 +177,7 @@ final class BrokerCheck {
       }
       replayed
           .getQueues()
+          .getListeners()
           .addListener(
               new QueueListener() {
                 @Override

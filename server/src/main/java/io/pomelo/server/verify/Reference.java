@@ -59,11 +59,11 @@ record Reference(
   private boolean matchesQueue(QueueTable queues, ByteBuf records, int index) {
     int namedQueueId = MessageRecord.getQueueId(records, index);
     long recordKeyHash = MessageRecord.getKeyHash(records, index);
-    int ownerId = queues.resolveQueue(namedQueueId, position, recordKeyHash);
+    int ownerId = queues.getResolver().resolveQueue(namedQueueId, position, recordKeyHash);
     // A queue that has left is not resolved, and any sibling may report an entry without a hash.
     return namedQueueId == queueId
         || ownerId == queueId
-        || queues.resolveTimerQueue(namedQueueId, position, recordKeyHash) == queueId
+        || queues.getResolver().resolveTimerQueue(namedQueueId, position, recordKeyHash) == queueId
         || QueueMerges.isStaged(queueId)
         || (isIndexEntry()
             && queues.getIndexStore().getLayout(queueId).findPart(offset) != null

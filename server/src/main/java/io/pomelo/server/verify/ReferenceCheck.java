@@ -2,6 +2,7 @@ package io.pomelo.server.verify;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.Broker;
+import io.pomelo.broker.queue.QueueMerges;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.raft.OfflineReplica;
 import io.pomelo.storage.repair.Findings;
@@ -30,7 +31,8 @@ final class ReferenceCheck {
   }
 
   void checkReference(Reference reference) {
-    if (reference.isIndexEntry()) {
+    // A running merge has staged a second entry for each message that it has copied.
+    if (reference.isIndexEntry() && !QueueMerges.isStaged(reference.queueId())) {
       if (lastIndexEntry != null && lastIndexEntry.position() == reference.position()) {
         addFinding(Invariant.I2, reference, "indexes the same message as " + lastIndexEntry);
       }

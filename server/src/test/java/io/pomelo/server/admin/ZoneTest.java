@@ -39,7 +39,7 @@ class ZoneTest {
     cluster.writeSettings(
         new ClusterLayout(hosts, ClusterShape.ofGroups(2), 7400)
             .createNodeSettings(new Settings().set(Setting.INSECURE, true), null));
-    ClusterExtension.writeGroups(cluster, hosts, 1);
+    ClusterExtension.writeGroups(cluster, hosts, 1, _ -> {});
 
     assertThat(cluster.readConfigs())
         .extracting(node -> node.clientAddress().host() + "/" + node.zone())

@@ -25,7 +25,7 @@ class DiskSharesTest {
   void defaultBudgetsOfOneHostFitItsFileSystem(int groupCount, int addedCount) throws IOException {
     ClusterDirectory cluster = writeCluster(groupCount, new Settings());
     for (int count = 0; count < addedCount; count++) {
-      ClusterExtension.writeGroups(cluster, HOSTS, 1);
+      ClusterExtension.writeGroups(cluster, HOSTS, 1, _ -> {});
     }
 
     long totalBytes =
@@ -41,7 +41,7 @@ class DiskSharesTest {
   void nodeOnANewHostGetsTheWholeDefault() throws IOException {
     ClusterDirectory cluster = writeCluster(2, new Settings());
 
-    ClusterExtension.writeGroups(cluster, createHosts(3), 1);
+    ClusterExtension.writeGroups(cluster, createHosts(3), 1, _ -> {});
 
     assertThat(listBudgets(cluster))
         .containsExactly("40%", "40%", "40%", "40%", "40%", "40%", "80%", "80%", "80%");
@@ -51,9 +51,28 @@ class DiskSharesTest {
   void chosenBudgetStays() throws IOException {
     ClusterDirectory cluster = writeCluster(2, new Settings().set(Setting.DISK_BUDGET, "1GiB"));
 
-    ClusterExtension.writeGroups(cluster, HOSTS, 1);
+    ClusterExtension.writeGroups(cluster, HOSTS, 1, _ -> {});
 
     assertThat(listBudgets(cluster)).hasSize(9).containsOnly("1GiB");
+  }
+
+  @Test
+  void directoryStaysReadableForTheEarlierReleaseUntilTheUpgradeIsFinalized() throws IOException {
+    ClusterDirectory cluster = writeCluster(1, new Settings());
+    ClusterExtension.UpgradeCheck refusal =
+        feature -> {
+          throw new IOException(feature + " is refused");
+        };
+
+    assertThatThrownBy(() -> ClusterExtension.writeGroups(cluster, HOSTS, 1, refusal))
+        .hasMessageStartingWith("disk-budget 40%");
+    assertThatThrownBy(() -> ClusterExtension.writeSpares(cluster, createHosts(3), 1, refusal))
+        .hasMessage("a spare is refused");
+    ClusterExtension.writeGroups(cluster, createHosts(3), 1, refusal);
+
+    assertThat(cluster.readSettings())
+        .hasSize(6)
+        .allMatch(node -> node.findText(Setting.DISK_BUDGET).isEmpty());
   }
 
   @ParameterizedTest

@@ -51,7 +51,7 @@ class HaproxyConfigTest {
   void addedGroupGetsAddressesThatLeadOnlyToItsOwnNodes() throws IOException {
     writeCluster(new Settings().set(Setting.ROCKETMQ_PROXY, "proxy.example:9876"));
 
-    ClusterExtension.writeGroups(directory, List.of(ClusterHost.LOOPBACK), 1);
+    ClusterExtension.writeGroups(directory, List.of(ClusterHost.LOOPBACK), 1, _ -> {});
 
     String text = Files.readString(directory.getProxyFile());
     assertThat(text.substring(text.indexOf("listen node-4"), text.indexOf("listen node-5")))

@@ -80,7 +80,7 @@ final class AdministeredConsumer {
     history.recordDelivery(entry);
     // A topic that is created again has other keys.
     if (topic.equals(MessageHistory.DURABLE_TOPIC)) {
-      calls.runCall(process, topic, message);
+      calls.runCall(process, topic, message, () -> entry.mayBeDeadLetter);
     }
   }
 }

@@ -28,6 +28,8 @@ final class MessageHistory {
     /** Whether the handler fails until an operator has made the message a dead letter. */
     boolean isPoisonous;
 
+    boolean mayBeDeadLetter;
+
     /** False while the message is refused, undecided or rolled back. */
     boolean mayArrive;
 

@@ -224,6 +224,7 @@ final class Operator {
       return;
     }
     hasAddedDeadLetter = true;
+    history.getEntry(message).mayBeDeadLetter = true;
     attemptOperation(
         admin.getDeadLetters().addDeadLetterAsync(GROUP, message.getMessageId()),
         _ -> {

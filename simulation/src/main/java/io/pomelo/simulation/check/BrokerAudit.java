@@ -169,7 +169,8 @@ final class BrokerAudit {
     history.checkIndexEntries(machine, queueId, entries);
     long limit = getApplyLimit(replica.getStatus());
     // A flipped bit can shorten the log below the checkpoint. The replica then serves no reads.
-    boolean isRepairingLog = machine.getDisk().mayHoldDamage() && !replica.hasRecentLeaderContact();
+    boolean isRepairingLog =
+        machine.getDisk().mayHoldDamage() && !replica.getLog().hasRecentLeaderContact();
     for (int index = 0; index < entries.getCount() && !isRepairingLog; index++) {
       if (entries.getPosition(index) + entries.getSize(index) > limit
           || entries.getVisiblePosition(index) >= limit) {
@@ -214,9 +215,11 @@ final class BrokerAudit {
       isReading = false;
       nextOffsetsByQueueId.put(queueId, offset + READ_ENTRY_COUNT);
       ReplicaStatus status = replica.getStatus();
-      // A replica that awaits a snapshot has dropped its log, and serves no reads.
+      // A replica that awaits a snapshot has dropped its log, and a stopped one has closed it.
       boolean isLogDropped =
-          failure instanceof LogRangeException && status.startPosition() > status.appliedPosition();
+          failure instanceof LogRangeException
+              && (status.startPosition() > status.appliedPosition()
+                  || machine.findReplicas().isEmpty());
       if (!machine.isInjectedFailure(failure)
           && !isLogDropped
           && !(failure instanceof RemoteIndex.UnavailableException)) {

@@ -43,11 +43,11 @@ public final class ReplicaGroup {
     List<Replica<?>> replicas = listReplicas();
     return replicas.size() == getMachines().size()
         && replicas.stream().anyMatch(Replica::isLeader)
-        && replicas.stream().map(Replica::getLeaderId).distinct().count() == 1
+        && replicas.stream().map(replica -> replica.getLog().getLeaderId()).distinct().count() == 1
         && replicas.stream()
             .allMatch(
                 replica ->
-                    replica.hasRecentLeaderContact()
+                    replica.getLog().hasRecentLeaderContact()
                         && replica
                             .getStatus()
                             .membership()

@@ -57,6 +57,7 @@ public final class SimulatedCluster {
   private final List<ClusterObserver> observers = new ArrayList<>();
   private @Nullable BootstrapPlan plan;
   private @Nullable SimulatedStore objectStore;
+  private boolean hasShutDownGroup;
 
   /**
    * The nodes of {@code spareGroupCount} further groups run from the start, without belonging to
@@ -308,8 +309,13 @@ public final class SimulatedCluster {
         .toList();
   }
 
+  public boolean hasRemovedGroup() {
+    return hasShutDownGroup || !listRemovedGroupIds().isEmpty();
+  }
+
   /** Stops the machines of a removed group for good, with everything on their disks. */
   public void shutDownGroup(int groupId) {
+    hasShutDownGroup = true;
     groupIdsInService.remove(groupId);
     for (Machine machine : brokerGroups.get(groupId).getMachines()) {
       machine.blockRestart();

@@ -3,6 +3,7 @@ package io.pomelo.simulation.growth;
 /** What runs with growth should reach. */
 public enum GrowthEvent {
   QUEUES_SPLIT,
+  QUEUES_SEALED,
   GROUP_ADDED,
   REBALANCE_STARTED,
   REMOVAL_STARTED,

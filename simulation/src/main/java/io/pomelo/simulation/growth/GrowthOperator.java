@@ -13,6 +13,7 @@ import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.move.MoveReport;
 import io.pomelo.protocol.node.NodeDescriptor;
+import io.pomelo.server.admin.ControllerPlacement;
 import io.pomelo.simulation.cluster.ClusterObserver;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.SimulatedCluster;
@@ -92,7 +93,9 @@ public final class GrowthOperator implements ClusterObserver {
         && cluster.listRemovedGroupIds().isEmpty()
         && finalStatus.movingGroupIds().isEmpty()
         && finalStatus.drainingGroupIds().isEmpty()
-        && cluster.getTopology().controllerNodeIds().size() == foundingControllerIds.size();
+        && cluster.getTopology().controllerNodeIds().size()
+            == ControllerPlacement.countMembers(
+                cluster.getTopology().groups().size(), cluster.getSettings().replicaCount());
   }
 
   @Override

@@ -82,7 +82,9 @@ final class ConsumerApplication {
       recorder.handleMessage(message);
     }
     if (isOrdered) {
-      workload.getHandlerCalls().runCall(process, group, message);
+      workload
+          .getHandlerCalls()
+          .runCall(process, group, message, /* mayBeDeadLetter= */ () -> false);
     }
     if (isFailing) {
       throw new IOException("injected handler failure");

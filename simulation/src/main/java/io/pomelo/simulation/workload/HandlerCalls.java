@@ -14,7 +14,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Makes some calls of ordered handlers take time, and fails the run if two calls of a key overlap
- * in one consumer group. Only a call whose process has ended or has lost its lease is exempt.
+ * in one consumer group. Only a call whose process has ended or has lost its lease is exempt, and
+ * one that the consumer may interrupt because an operator has made its message a dead letter.
  */
 public final class HandlerCalls {
   private static final double SLOW_WORKER_SHARE = 0.3;
@@ -26,23 +27,28 @@ public final class HandlerCalls {
   /** A member's lease ends well before the leader ends its membership. */
   private static final long LEASE_CHECK_INTERVAL_NANOS = 50 * Kernel.MILLISECOND;
 
+  /** The consumer interrupts no call before this. */
+  private static final long HUNG_CALL_NANOS = 5 * Kernel.SECOND;
+
   private record CallKey(String consumerGroup, String topic, String key) {}
 
   private static final class Call {
     final SimulatedClient process;
     final DeferredCall state = DeferredCall.ofCurrentThread();
     final String description;
+    final BooleanSupplier mayBeInterrupted;
     boolean isRunning = true;
     boolean hasLostLease;
 
-    Call(SimulatedClient process, String description) {
+    Call(SimulatedClient process, String description, BooleanSupplier mayBeInterrupted) {
+      this.mayBeInterrupted = mayBeInterrupted;
       this.process = process;
       this.description = description;
     }
 
     boolean isExclusive() {
       hasLostLease |= !process.getProcess().isAlive() || !state.hasLease();
-      return isRunning && !hasLostLease;
+      return isRunning && !hasLostLease && !mayBeInterrupted.getAsBoolean();
     }
   }
 
@@ -73,7 +79,11 @@ public final class HandlerCalls {
   }
 
   /** Checks the start of a handler call, and returns when the call is to end. */
-  public void runCall(SimulatedClient process, String consumerGroup, ReceivedMessage message) {
+  public void runCall(
+      SimulatedClient process,
+      String consumerGroup,
+      ReceivedMessage message,
+      BooleanSupplier mayBeDeadLetter) {
     List<Call> calls =
         callsByKey.computeIfAbsent(
             new CallKey(consumerGroup, message.getTopic(), message.getKey()),
@@ -93,7 +103,12 @@ public final class HandlerCalls {
         && maySleep.getAsBoolean()
         && !message.getKey().isEmpty()
         && random.nextBoolean()) {
-      Call call = new Call(process, describeCall(process, message));
+      long hungNanos = kernel.getTimeNanos() + HUNG_CALL_NANOS;
+      Call call =
+          new Call(
+              process,
+              describeCall(process, message),
+              () -> kernel.getTimeNanos() >= hungNanos && mayBeDeadLetter.getAsBoolean());
       calls.add(call);
       monitorLease(call);
       kernel.getTrace().countEvent(RecoveryPath.HANDLER_CALL_DELAYED);

@@ -22,6 +22,7 @@ public final class SimulatedClient {
   private final PomeloClient client;
   private final ClientRuntime runtime;
   private int incompleteCallCount;
+  private final String[] servers;
   private boolean isClosing;
 
   SimulatedClient(Kernel kernel, Host host, Clock clock, SimulatedCluster cluster) {
@@ -30,15 +31,20 @@ public final class SimulatedClient {
     name = host.getName();
     process = new SimulatedProcess(kernel, name, this::reportUnexpected);
     runtime = new SimulatedRuntime(process, host, clock, cluster, process.getAllocator());
-    client =
-        PomeloClient.builder()
-            .servers(
-                cluster.listServers().stream()
-                    .map(machine -> machine.getConfig().clientAddress().toString())
-                    .toArray(String[]::new))
-            .requestTimeout(Duration.ofMillis(kernel.getRandom().nextLogUniform(1_000, 10_000)))
-            .runtime(runtime)
-            .build();
+    servers =
+        cluster.listServers().stream()
+            .map(machine -> machine.getConfig().clientAddress().toString())
+            .toArray(String[]::new);
+    client = createClient(Duration.ofMillis(kernel.getRandom().nextLogUniform(1_000, 10_000)));
+  }
+
+  /** Returns a further client of this process. That of {@link #getClient} has a random timeout. */
+  public PomeloClient createClient(Duration requestTimeout) {
+    return PomeloClient.builder()
+        .servers(servers)
+        .requestTimeout(requestTimeout)
+        .runtime(runtime)
+        .build();
   }
 
   public Clock getClock() {

@@ -3,7 +3,9 @@ package io.pomelo.simulation.workload;
 import io.pomelo.bench.checker.PromiseChecker;
 import io.pomelo.bench.checker.TrackedTransaction;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The producers' shared database. A local commit and a check compete for a transaction's one row.
@@ -12,6 +14,9 @@ final class TransactionLedger {
   private final PromiseChecker checker;
   private final Map<String, Boolean> decisionsById = new HashMap<>();
   private final Map<String, TrackedTransaction> transactionsById = new HashMap<>();
+
+  /** The transactions whose decision a broker has acknowledged, or has been sent by a check. */
+  final Set<String> reportedIds = new HashSet<>();
 
   TransactionLedger(PromiseChecker checker) {
     this.checker = checker;

@@ -42,6 +42,7 @@ final class TransactionResolver {
     if (check.checkCount() <= 1 && random.nextBoolean(0.1)) {
       return TransactionState.UNKNOWN;
     }
+    ledger.reportedIds.add(check.transactionId());
     return ledger.decideTransaction(check.transactionId(), /* commit= */ false)
         ? TransactionState.COMMITTED
         : TransactionState.ROLLED_BACK;
@@ -66,6 +67,7 @@ final class TransactionResolver {
     process.handleResult(
         startDecision(transaction, commit),
         _ -> {
+          ledger.reportedIds.add(transaction.getId());
           if (commit) {
             checker.recordCommitAcknowledgement(tracked);
           }
@@ -109,7 +111,7 @@ final class TransactionResolver {
 
   /**
    * A late decision may also find its group removed, which a check has made possible by deciding
-   * first.
+   * first. The outcome of a moved transaction is likewise lost with the group that decided it.
    */
   private void checkIsTimeout(Transaction transaction, PomeloException failure) {
     int groupId = Objects.requireNonNull(MessageId.tryParse(transaction.getId())).groupId();
@@ -117,7 +119,11 @@ final class TransactionResolver {
         failure.getErrorCode() == ErrorCode.GROUP_NOT_FOUND
             && cluster.getTopology().groups().stream()
                 .noneMatch(group -> group.groupId() == groupId);
-    if (failure.getErrorCode() != ErrorCode.TIMEOUT && !isRemoved) {
+    boolean isForgotten =
+        failure.getErrorCode() == ErrorCode.TRANSACTION_NOT_FOUND
+            && cluster.hasRemovedGroup()
+            && ledger.reportedIds.contains(transaction.getId());
+    if (failure.getErrorCode() != ErrorCode.TIMEOUT && !isRemoved && !isForgotten) {
       process.reportUnexpected(failure);
     }
   }

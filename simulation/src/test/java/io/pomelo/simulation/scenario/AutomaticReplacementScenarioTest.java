@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.bench.checker.Outage;
 import io.pomelo.client.SendResult;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.node.HealthIssue;
@@ -12,7 +15,10 @@ import io.pomelo.server.layout.ClusterShape;
 import io.pomelo.simulation.cluster.ClusterObserver;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.ReplicaGroup;
+import io.pomelo.simulation.cluster.SingleRequest;
+import io.pomelo.simulation.kernel.EventLoop;
 import io.pomelo.simulation.kernel.RecoveryPath;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Nodes are lost under load. Node N is in zone N modulo 3. The simulator checks throughout that
@@ -50,6 +57,59 @@ class AutomaticReplacementScenarioTest {
 
     assertThat(listGroupMachines(0)).contains(getMachine(3)).doesNotContain(lost);
     assertThat(scenario.cluster.getControllerGroup().getMachines()).isEqualTo(listGroupMachines(0));
+    restart.run();
+    scenario.checkPromises();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeWithAStalledDiskIsReplacedAndErasedOnceTheDiskRecovers(boolean isLeader) {
+    startCluster(1, 3, 1);
+    Machine stalled = isLeader ? scenario.awaitLeader() : scenario.listFollowers().getFirst();
+    Runnable resume = stalled.getDisk().stallTasks();
+
+    scenario.runForMs(DELAY_MS - 1200);
+    assertThat(countReplacements()).isZero();
+    awaitReplacement(stalled);
+    scenario.runForMs(2 * DELAY_MS);
+
+    assertThat(scenario.countEvents(RecoveryPath.REPLACED_NODE_RELEASED)).isZero();
+    resume.run();
+    scenario.runUntil("the old node is a spare", () -> stalled.getConfig().isSpare());
+    scenario.checkPromises();
+  }
+
+  /** With four voters, the stalled one and the dead successor would leave no majority. */
+  @ParameterizedTest
+  @EnumSource
+  void secondSpareFollowsOneThatDiesWhileItReplacesAStalledNode(Stage stage) {
+    startCluster(3, 3, 2);
+    Machine stalled = getMachine(0);
+    List<Runnable> undos = new ArrayList<>(List.of(stalled.getDisk().stallTasks()));
+
+    runAtStage(stage, stalled, getMachine(9), () -> undos.add(Scenario.stopNode(getMachine(9))));
+
+    awaitGroupMembers(0, 1, 2, 10);
+    undos.forEach(Runnable::run);
+    scenario.checkPromises();
+  }
+
+  @Test
+  void pauseOutlastsAControllerFailoverAndExpiresWithoutItsAuthor() {
+    startCluster(1, 3, 1);
+    Instant endTime = Instant.ofEpochMilli(scenario.kernel.getWallTimeMs() + 4 * DELAY_MS);
+    scenario.changeSetting(ClusterSetting.REPLACEMENT_PAUSED_UNTIL, endTime.toString());
+    scenario.runForMs(1000);
+    Machine lost = scenario.cluster.getControllerGroup().findLeader().orElseThrow();
+    Runnable restart = Scenario.stopNode(lost);
+
+    scenario.runForMs(3 * DELAY_MS);
+
+    assertThat(countReplacements()).isZero();
+    assertThat(listIssues())
+        .extracting(HealthIssue::message)
+        .anyMatch(message -> message.endsWith("replacement-paused-until is " + endTime));
+    awaitReplacement(lost);
     restart.run();
     scenario.checkPromises();
   }
@@ -161,6 +221,7 @@ class AutomaticReplacementScenarioTest {
   @Test
   void pausedLeaderResumesAfterItsFollowerHasJoinedAnotherGroup() {
     startCluster(3, 3, 2);
+    scenario.changeSetting(ClusterSetting.SPARE_REUSE, ClusterSetting.ANY_GROUP);
     for (int count = 0; count < 5; count++) {
       scenario.replaceLeader();
     }
@@ -191,6 +252,7 @@ class AutomaticReplacementScenarioTest {
   @Test
   void clientWithOldMetadataSendsNothingToTheNewGroupOfANode() {
     startCluster(2, 3, 1);
+    scenario.changeSetting(ClusterSetting.SPARE_REUSE, ClusterSetting.ANY_GROUP);
     ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 2);
     ScriptedClient client = new ScriptedClient(scenario);
     List<String> keys = topic.listKeys();
@@ -216,6 +278,50 @@ class AutomaticReplacementScenarioTest {
         .isOne();
     otherRestart.run();
     scenario.checkPromises();
+  }
+
+  /**
+   * Like a client of 0.3.0, or of RocketMQ before 4.9.5, the sender does not name its group. So the
+   * address must never answer for another one.
+   */
+  @Test
+  void replacedNodeServesOnlyItsFormerGroupByDefault() {
+    startCluster(2, 3, 1);
+    Machine replaced = getMachine(0);
+    Runnable restart = Scenario.stopNode(replaced);
+    awaitReplacement(replaced);
+    restart.run();
+    scenario.runUntil("node 0 is a spare", () -> replaced.getConfig().isSpare());
+
+    Runnable otherRestart = Scenario.stopNode(getMachine(3));
+    scenario.runForMs(4 * DELAY_MS);
+
+    assertThat(sendUnidentifiedRequest(replaced)).isEqualTo(ErrorCode.NOT_BOOTSTRAPPED);
+    assertThat(listIssues())
+        .singleElement()
+        .extracting(HealthIssue::message)
+        .asString()
+        .contains("spare 0 has served another group", "spare-reuse=any-group");
+    otherRestart.run();
+    awaitSettledGroups();
+    Runnable lastRestart = Scenario.stopNode(getMachine(1));
+    awaitGroupMembers(0, 0, 2, 6);
+    lastRestart.run();
+    scenario.checkPromises();
+  }
+
+  private ErrorCode sendUnidentifiedRequest(Machine machine) {
+    ScriptedClient client = new ScriptedClient(scenario);
+    CompletableFuture<ErrorCode> outcome = new CompletableFuture<>();
+    SingleRequest.sendRequest(
+        client.machine.getHost(),
+        new EventLoop(client.process.getProcess(), () -> {}),
+        machine,
+        FrameType.READ_CLOCK,
+        Encodable.EMPTY,
+        _ -> outcome.complete(ErrorCode.NONE),
+        (errorCode, _) -> outcome.complete(errorCode));
+    return scenario.awaitResult(outcome);
   }
 
   @Test

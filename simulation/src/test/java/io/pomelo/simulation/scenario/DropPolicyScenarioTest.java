@@ -13,8 +13,8 @@ import io.pomelo.client.MessageQuery;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.BacklogPolicy;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.simulation.cluster.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -226,11 +226,55 @@ class DropPolicyScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "core-redelivery-overlaps-key-in-drop-topic",
-      message = "keys with overlapping calls")
   void redeliveryToAStoppedGroupInADropTopicOverlapsNoCallOfAnotherMember() {
     checkRedeliveryToAStoppedGroup(DROP);
+  }
+
+  @Test
+  void unorderedRedeliveryToAStoppedGroupInADropTopicUsesTheRetryTopic() {
+    alterTopic(DROP);
+    scenario.awaitResult(split.admin.createTopicAsync("%RETRY%" + NAME, 1, TopicSettings.NONE));
+    split.createSubscription();
+    String deadLetterId =
+        split.addDeadLetter(scenario.awaitResult(split.topic.startSend("1")).getMessageId());
+
+    scenario.awaitResult(startRedelivery(deadLetterId, Resolution.REDELIVER_UNORDERED));
+
+    split.startConsumer(ConsumerBuilder::unordered);
+    assertThat(split.collectBodies()).containsExactly("1");
+  }
+
+  /** Like one of release 0.3, the member never declares that it obeys key leases. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiredOriginalIsRedeliveredToAnOutdatedMemberOnlyIfUnordered(boolean isRunning) {
+    alterTopic(TopicSettings.NONE.withRetention(Duration.ofSeconds(1)));
+    TopicMetadata retryTopic =
+        scenario.awaitResult(split.admin.createTopicAsync("%RETRY%" + NAME, 1, TopicSettings.NONE));
+    split.createSubscription();
+    String deadLetterId =
+        split.addDeadLetter(scenario.awaitResult(split.topic.startSend("1")).getMessageId());
+    scenario.runForMs(10_000);
+    for (TopicMetadata topic : List.of(split.topic.metadata, retryTopic)) {
+      split.joinAsOutdatedMember(topic);
+    }
+    scenario.runForMs(isRunning ? 0 : 5000);
+
+    assertRedeliveryIsRefused(deadLetterId, "--unordered");
+
+    scenario.awaitResult(startRedelivery(deadLetterId, Resolution.REDELIVER_UNORDERED));
+    scenario.runForMs(5000);
+    split.startConsumer(ConsumerBuilder::unordered);
+    assertThat(split.collectBodies()).containsExactly("1");
+  }
+
+  private void assertRedeliveryIsRefused(String deadLetterId, String cause) {
+    assertThatThrownBy(() -> redeliverDeadLetter(deadLetterId))
+        .hasMessageContainingAll(cause, "still listed");
+    assertThat(
+            scenario.awaitResult(
+                split.admin.getDeadLetters().listDeadLettersAsync(NAME, MessageQuery.ALL, 100)))
+        .anyMatch(deadLetter -> deadLetter.copy().messageId().equals(deadLetterId));
   }
 
   private void checkRedeliveryToAStoppedGroup(TopicSettings settings) {
@@ -244,13 +288,20 @@ class DropPolicyScenarioTest {
     scenario.runForMs(12_000);
     scenario.awaitResult(firstMember.closeAsync());
     List<String> keys = ScriptedTopic.listBodies(0, 16);
+    List<String> refusedIds = new ArrayList<>();
     for (String key : keys) {
       String messageId =
           topic
               .sendMessages(List.of(topic.buildMessage("letter").key(key).build()))
               .getFirst()
               .getMessageId();
-      redeliverDeadLetter(split.addDeadLetter(messageId));
+      String deadLetterId = split.addDeadLetter(messageId);
+      if (settings.equals(DROP)) {
+        assertRedeliveryIsRefused(deadLetterId, "backlog-policy drop");
+        refusedIds.add(deadLetterId);
+      } else {
+        redeliverDeadLetter(deadLetterId);
+      }
     }
     Set<String> runningKeys = new HashSet<>();
     List<String> overlappingKeys = new ArrayList<>();
@@ -281,6 +332,7 @@ class DropPolicyScenarioTest {
     }
     scenario.runForMs(2000);
     areQueuesShared.set(true);
+    refusedIds.forEach(this::redeliverDeadLetter);
     scenario.runForMs(20_000);
 
     assertThat(split.handledBodies).hasSize(2 * keys.size());
@@ -404,10 +456,14 @@ class DropPolicyScenarioTest {
   }
 
   private CompletableFuture<Void> startRedelivery(String deadLetterId) {
+    return startRedelivery(deadLetterId, Resolution.REDELIVER);
+  }
+
+  private CompletableFuture<Void> startRedelivery(String deadLetterId, Resolution resolution) {
     return split
         .admin
         .getDeadLetters()
-        .resolveDeadLettersAsync(NAME, List.of(deadLetterId), Resolution.REDELIVER);
+        .resolveDeadLettersAsync(NAME, List.of(deadLetterId), resolution);
   }
 
   private Transaction sendBehindTransaction(boolean isMove) {

@@ -2,7 +2,10 @@ package io.pomelo.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.broker.Broker;
+import io.pomelo.client.AdminClient;
 import io.pomelo.client.CancelResult;
+import io.pomelo.client.ResetTarget;
 import io.pomelo.client.SendResult;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionState;
@@ -89,6 +92,58 @@ class FailoverScenarioTest {
                 topic.sender.producer.cancelTimerAsync(timer.getTimerHandle().orElseThrow())))
         .isEqualTo(CancelResult.CANCELLED);
     assertThat(consumer.awaitBodies(3)).containsExactly("created", "paid", "shipped");
+  }
+
+  /** Only the target's link is cut, so the source's standby gets every release of the history. */
+  @Test
+  void historyOfAMovedShardSurvivesAFailoverBeforeTheStandbyHasItsCopy() {
+    List<String> bodies = ScriptedTopic.listBodies(0, 20);
+    topic.sendBodies(bodies);
+    RecordingConsumer consumer = topic.startConsumer();
+    consumer.awaitBodies(bodies.size());
+    scenario.awaitResult(consumer.consumer.closeAsync());
+    regions.awaitStandby();
+    List<Machine> targets = SecondRegion.selectGroup(regions.getPrimary(), 1 - sourceGroupId);
+    scenario.observeBrokers(
+        (machine, broker) -> {
+          if (!isStepReached && targets.contains(machine) && hasRemoteHistory(broker)) {
+            isStepReached = true;
+            SecondRegion.blockLinks(
+                targets, SecondRegion.selectGroup(regions.getStandby(), 1 - sourceGroupId));
+          }
+        });
+    AdminClient admin = topic.sender.client.newAdminClient();
+    var _ = admin.getGrowth().setGroupStatusAsync(sourceGroupId, GroupStatus.DRAINING);
+    scenario.runUntil(
+        "the target has copied the history",
+        () ->
+            isStepReached
+                && targets.stream()
+                    .noneMatch(
+                        machine ->
+                            hasRemoteHistory(Scenario.getReplica(machine).getStateMachine())));
+    scenario.runForMs(10_000);
+
+    regions.getPrimary().forEach(Scenario::stopNode);
+    regions.startFailover();
+    awaitNewSession(topic.sender);
+    topic.sendBodies(List.of("after"));
+    String name = topic.metadata.name();
+    scenario.awaitResult(
+        admin
+            .getConsumerGroups()
+            .planResetAsync(name, name, new ResetTarget.Time(0))
+            .thenCompose(admin.getConsumerGroups()::applyResetAsync));
+
+    assertThat(consumeBodies(1)).containsSequence(bodies);
+    scenario.runUntil(
+        "the source is removed", () -> !scenario.cluster.listRemovedGroupIds().isEmpty());
+  }
+
+  private boolean hasRemoteHistory(Broker broker) {
+    return broker.getQueues().getIndexStore().listRemoteQueueIds().stream()
+        .map(broker.getQueues()::findTopic)
+        .anyMatch(owner -> owner != null && owner.topicId() == topic.metadata.topicId());
   }
 
   @Test

@@ -341,9 +341,7 @@ class GrowthScenarioTest {
                             .isEmpty()));
     topic.sendBodies(List.of("after"));
 
-    assertThat(
-            scenario.cluster.getControllerGroup().getMachines().stream()
-                .flatMap(machine -> machine.findReplicas().stream()))
+    assertThat(controllerMachines.stream().flatMap(machine -> machine.findReplicas().stream()))
         .singleElement()
         .matches(
             replicas ->
@@ -470,9 +468,10 @@ class GrowthScenarioTest {
   @Test
   void rebalanceSeparatesTwoBusyOneQueueTopicsAndDescribesTheirLoad() {
     List<ScriptedTopic> busyTopics =
-        Stream.of("first", "second", "third", "fourth")
+        Stream.of("first", "second", "third", "fourth", "fifth", "sixth", "seventh", "eighth")
             .map(name -> new ScriptedTopic(scenario, name, 1))
             .filter(other -> other.metadata.listGroupIds().contains(sourceGroupId))
+            .limit(2)
             .toList();
     assertThat(busyTopics).hasSize(2);
     busyTopics.forEach(busy -> busy.sendBodies("hot", listBodies(0, 3000)));

@@ -2,18 +2,15 @@ package io.pomelo.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.ResolvePullRequest.ConsumerKind;
-import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.growth.OldSplits;
 import io.pomelo.simulation.stock.RemotingPorts;
 import io.pomelo.simulation.stock.StockConsumer;
 import io.pomelo.simulation.workload.SimulatedClient;
@@ -71,17 +68,8 @@ class MergeScenarioTest {
         .isEqualTo(IntStream.range(sentCount - BATCH_SIZE, sentCount).boxed().toList());
   }
 
-  /** Only the controller of release 0.3.0 proposes this below format version 4. */
   private void sealQueue() {
-    ByteBuf body = Unpooled.buffer();
-    new RaiseQueueCountRequest(new UUID(1, 1), TOPIC, 2).encode(body);
-    Machine leader = scenario.cluster.getControllerGroup().findLeader().orElseThrow();
-    leader
-        .findReplicas()
-        .orElseThrow()
-        .findControllerReplica()
-        .orElseThrow()
-        .propose(FrameType.RAISE_QUEUE_COUNT.getCode(), body);
+    assertThat(OldSplits.trySealQueues(scenario.cluster, new UUID(1, 1), TOPIC, 2)).isTrue();
     scenario.runUntil("the queue is sealed", () -> haveSealedRangeCount(1));
   }
 

@@ -8,6 +8,8 @@ import io.pomelo.client.Consumer;
 import io.pomelo.client.SendResult;
 import io.pomelo.client.consumer.queue.OwnedQueue;
 import io.pomelo.protocol.consumer.AssignmentId;
+import io.pomelo.protocol.consumer.CommitProgressRequest;
+import io.pomelo.protocol.consumer.TimedJoinRequest;
 import io.pomelo.protocol.consumer.UpdateKeyLeasesRequest;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.GroupStatus;
@@ -22,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -105,6 +108,53 @@ class MoveCostScenarioTest {
 
     // The members of the checked workload report a few more.
     assertThat(reportedIds).hasSizeGreaterThanOrEqualTo(cluster.queueCount / 2);
+  }
+
+  @Test
+  void moveOfAPartRevokesNoQueueThatStaysAndRepeatsNoJoin() {
+    Scenario scenario = new Scenario(2);
+    scenario.workload.stopSending();
+    var _ = new ScriptedTopic(scenario, "wide", 8000);
+    List<Consumer> members = new ArrayList<>();
+    for (int count = 0; count < 4; count++) {
+      members.add(
+          scenario.awaitResult(
+              new ScriptedClient(scenario)
+                  .client
+                  .newConsumer("billing")
+                  .topics("wide")
+                  .startAsync(_ -> {})));
+    }
+    scenario.runUntil(
+        "the members share the queues",
+        () -> members.stream().allMatch(member -> member.getAssignedQueueCount() == 2000));
+    scenario.runForMs(1000);
+    List<String> joiningGroups = new ArrayList<>();
+    scenario.observeRequests(
+        FrameType.JOIN_GROUP,
+        body -> joiningGroups.add(TimedJoinRequest.decode(body).join().consumerGroup()));
+    Set<AssignmentId> reportedIds = new HashSet<>();
+    scenario.observeRequests(
+        FrameType.UPDATE_KEY_LEASES,
+        body ->
+            UpdateKeyLeasesRequest.decode(body)
+                .reports()
+                .forEach(report -> reportedIds.add(report.assignment())));
+    AtomicInteger releaseCount = new AtomicInteger();
+    scenario.observeRequests(
+        FrameType.COMMIT_PROGRESS,
+        body ->
+            CommitProgressRequest.readCommits(
+                body, (_, _, _, _, isReleased) -> releaseCount.addAndGet(isReleased ? 1 : 0)));
+
+    AdminClient admin = new ScriptedClient(scenario).client.newAdminClient();
+    scenario.awaitResult(admin.getGrowth().setGroupStatusAsync(1, GroupStatus.DRAINING));
+    scenario.runUntil("a unit has moved", () -> !scenario.listLogLines("Took shard").isEmpty());
+    scenario.runForMs(500);
+
+    assertThat(reportedIds).as("ended assignments").hasSizeBetween(2000, 2100);
+    assertThat(releaseCount).as("released queues").hasValueLessThan(100);
+    assertThat(joiningGroups).doesNotContain("billing");
   }
 
   @Test

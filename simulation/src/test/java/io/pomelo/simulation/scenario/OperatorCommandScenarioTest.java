@@ -17,6 +17,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.fault.UndoList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -60,8 +61,16 @@ class OperatorCommandScenarioTest {
                         scenario.cluster.getMachines().stream().map(Machine::getHost).toList()));
           }
         });
+    // The timeout must outlast the partition.
     CompletableFuture<String> addition =
-        split.admin.getDeadLetters().addDeadLetterAsync(NAME, messageId);
+        split
+            .topic
+            .sender
+            .process
+            .createClient(Duration.ofSeconds(5))
+            .newAdminClient()
+            .getDeadLetters()
+            .addDeadLetterAsync(NAME, messageId);
     Runnable unblock = scenario.awaitResult(partition);
     split.failingBodies.remove("valid");
     scenario.runForMs(1500);

@@ -213,7 +213,7 @@ class ReplicationScenarioTest {
     getReplica(leader).transferLeadership(follower.getConfig().nodeId(), isTransferred::complete);
 
     assertThat(scenario.awaitResult(isTransferred)).isFalse();
-    assertThat(getReplica(follower).getApplyLagBytes()).isGreaterThan(8 << 20);
+    assertThat(getReplica(follower).getLog().getApplyLagBytes()).isGreaterThan(8 << 20);
     assertThat(sender.stopAndVerify()).isLessThanOrEqualTo(SteadySender.LATENCY_TARGET_MS);
     assertThat(scenario.awaitLeader()).isEqualTo(leader);
     restoreDisk.run();

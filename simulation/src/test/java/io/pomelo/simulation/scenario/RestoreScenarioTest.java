@@ -619,7 +619,7 @@ class RestoreScenarioTest {
     scenario.awaitLeader();
   }
 
-  private static List<Disk.Image> createBackup(Scenario scenario) {
+  static List<Disk.Image> createBackup(Scenario scenario) {
     return scenario.cluster.getMachines().stream()
         .map(machine -> machine.getDisk().createImage())
         .toList();

@@ -14,7 +14,15 @@ import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.JoinGroupRequest;
+import io.pomelo.protocol.consumer.StartPosition;
+import io.pomelo.protocol.consumer.TopicSubscription;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.GroupStatus;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.simulation.cluster.SingleRequest;
+import io.pomelo.simulation.kernel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -156,6 +164,31 @@ final class SplitTopic {
 
   void createSubscription() {
     scenario.awaitResult(startConsumer(ConsumerBuilder::ordered).closeAsync());
+  }
+
+  /** Joins as a client of release 0.3 does, and sends no heartbeat, so the lease ends in 4.2 s. */
+  void joinAsOutdatedMember(TopicMetadata subscribedTopic) {
+    CompletableFuture<Boolean> response = new CompletableFuture<>();
+    SingleRequest.sendRequest(
+        topic.sender.machine.getHost(),
+        new EventLoop(topic.sender.process.getProcess(), () -> {}),
+        scenario
+            .cluster
+            .getBrokerGroups()
+            .get(subscribedTopic.queueRanges().getFirst().groupId())
+            .findLeader()
+            .orElseThrow(),
+        FrameType.JOIN_GROUP,
+        new JoinGroupRequest(
+            NAME,
+            /* memberId= */ 1,
+            /* requiredMetadataVersion= */ 0,
+            StartPosition.EARLIEST,
+            List.of(new TopicSubscription(subscribedTopic.topicId(), List.of()))),
+        _ -> response.complete(true),
+        (errorCode, error) ->
+            response.completeExceptionally(new PomeloException(errorCode, error.message())));
+    scenario.awaitResult(response);
   }
 
   Consumer startConsumer(UnaryOperator<ConsumerBuilder> configuration) {

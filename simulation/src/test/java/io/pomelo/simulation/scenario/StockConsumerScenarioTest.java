@@ -16,6 +16,7 @@ import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.SingleRequest;
@@ -143,6 +144,10 @@ class StockConsumerScenarioTest {
             setup == Setup.FORMAT_VERSION_3 ? FormatVersion.V3 : FormatVersion.CURRENT,
             setup == Setup.SPLITS_AND_MOVES ? 2 : 1);
     scenario.workload.stopSending();
+    if (setup == Setup.SPLITS_AND_MOVES) {
+      // A split then meets the consumer's buffered and uncommitted messages.
+      scenario.changeSetting(ClusterSetting.SPLIT_DELAY, "0s");
+    }
     scenario.cluster.addObserver(new RemotingPorts(scenario.cluster));
     random = scenario.kernel.getRandom();
     process = scenario.workload.startProcess("application");

@@ -32,6 +32,7 @@ class StockRequestScenarioTest {
   private ScriptedTopic topic;
   private RemotingChannel channel;
   private int lastOpaque;
+  private int pullSize = 32;
 
   @Test
   void retryIsNotStoredWithoutASubscription() {
@@ -61,18 +62,11 @@ class StockRequestScenarioTest {
   @ParameterizedTest
   @ValueSource(longs = {-1, 1})
   void broadcastParentWaitsForTheCommitOfALitePullConsumerInItsChild(long parentOffset) {
-    connectToTopic("prices");
-    topic.sendMessages(
-        IntStream.range(0, MESSAGE_COUNT)
-            .mapToObj(index -> topic.buildMessage("body").key("key-" + index).build())
-            .toList());
-    scenario.awaitResult(admin.getGrowth().raiseQueueCountAsync("prices", 2));
-    scenario.runForMs(15_000);
+    splitBacklog();
     setReportedOffsets(parentOffset, -1);
     sendHeartbeat();
     assertThat(hasMessages(pullQueue(0, 1))).isFalse();
-    sendRequest(RequestCode.GET_MAX_OFFSET, createFields(1), "");
-    Response inherited = pullQueue(1, MESSAGE_COUNT);
+    Response inherited = startChild();
     assertThat(hasMessages(inherited)).isTrue();
     pullQueue(1, inherited.getLong("nextBeginOffset"));
 
@@ -89,11 +83,73 @@ class StockRequestScenarioTest {
     assertThat(hasMessages(pullQueue(0, 1))).isTrue();
   }
 
+  @Test
+  void litePullConsumerThatFirstCommitsOnlyTheParentSkipsNothingAfterARestart() {
+    splitBacklog();
+    setReportedOffsets(-1, -1);
+    sendHeartbeat();
+    pullQueue(0, 1);
+    pullQueue(1, startChild().getLong("nextBeginOffset"));
+    for (int second = 0; !hasMessages(pullQueue(0, 1)); second += 10) {
+      assertThat(second).as("seconds until the parent is served").isLessThan(180);
+      sendHeartbeat();
+      scenario.runForMs(10_000);
+    }
+
+    openChannel();
+    setReportedOffsets(MESSAGE_COUNT, -1);
+    sendHeartbeat();
+    pullQueue(0, MESSAGE_COUNT);
+
+    assertThat(hasMessages(startChild())).as("the child's uncommitted messages").isTrue();
+  }
+
+  /** The application can commit the parent alone as soon as it has polled a message there. */
+  @Test
+  void parentWaitsUntilAClient4HasBufferedAllInheritedMessages() {
+    splitBacklog();
+    channel.setResponseBody("{\"properties\":{\"autoCommit\":\"true\"}}");
+    sendHeartbeat();
+    pullQueue(0, 1);
+    pullSize = MESSAGE_COUNT / 2;
+    Response first = startChild();
+    assertThat(hasMessages(first)).isTrue();
+    Response second = pullQueue(1, first.getLong("nextBeginOffset"));
+    assertThat(hasMessages(second)).isTrue();
+
+    pullQueue(0, 1);
+    assertThat(hasMessages(pullQueue(0, 1))).as("the parent is served early").isFalse();
+
+    pullQueue(1, second.getLong("nextBeginOffset"));
+    pullQueue(0, 1);
+    assertThat(hasMessages(pullQueue(0, 1))).isTrue();
+  }
+
+  private void splitBacklog() {
+    connectToTopic("prices");
+    topic.sendMessages(
+        IntStream.range(0, MESSAGE_COUNT)
+            .mapToObj(index -> topic.buildMessage("body").key("key-" + index).build())
+            .toList());
+    scenario.awaitResult(admin.getGrowth().raiseQueueCountAsync("prices", 2));
+    scenario.runForMs(15_000);
+  }
+
+  /** Pulls queue 1 as a consumer without an offset in it does. */
+  private Response startChild() {
+    sendRequest(RequestCode.GET_MAX_OFFSET, createFields(1), "");
+    return pullQueue(1, MESSAGE_COUNT);
+  }
+
   private void connectToTopic(String name) {
     scenario.workload.stopSending();
     scenario.cluster.addObserver(new RemotingPorts(scenario.cluster));
     topic = new ScriptedTopic(scenario, name, 1);
     scenario.runForMs(3000);
+    openChannel();
+  }
+
+  private void openChannel() {
     channel =
         new RemotingChannel(
             application.process.getRuntime(),
@@ -135,7 +191,7 @@ class StockRequestScenarioTest {
   private Response pullQueue(int queueNumber, long offset) {
     Map<String, String> fields = createFields(queueNumber);
     fields.put("queueOffset", Long.toString(offset));
-    fields.put("maxMsgNums", "32");
+    fields.put("maxMsgNums", Integer.toString(pullSize));
     // A lite pull with a subscription.
     fields.put("sysFlag", "20");
     fields.put("suspendTimeoutMillis", "0");

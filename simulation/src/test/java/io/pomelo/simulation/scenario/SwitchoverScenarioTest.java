@@ -61,7 +61,8 @@ class SwitchoverScenarioTest {
       assertThat(scenario.kernel.getWallTimeMs() - startMs).isLessThan(5000);
       regions.awaitStandby();
     }
-    assertThat(Scenario.getReplica(scenario.awaitLeader()).getRestoreGeneration()).isZero();
+    assertThat(Scenario.getReplica(scenario.awaitLeader()).getLog().getRestoreGeneration())
+        .isZero();
     scenario.checkPromises();
   }
 
@@ -125,7 +126,8 @@ class SwitchoverScenarioTest {
     }
 
     assertThat(hasCrashed).isTrue();
-    assertThat(Scenario.getReplica(scenario.awaitLeader()).getRestoreGeneration()).isZero();
+    assertThat(Scenario.getReplica(scenario.awaitLeader()).getLog().getRestoreGeneration())
+        .isZero();
     scenario.checkPromises();
   }
 
@@ -184,7 +186,8 @@ class SwitchoverScenarioTest {
   void absentStandbyDelaysNoSendAndCatchesUp() {
     List<Runnable> starts = regions.getStandby().stream().map(Scenario::stopNode).toList();
     scenario.runForMs(20_000);
-    assertThat(Scenario.getReplica(scenario.awaitLeader()).getStandbyLagMs()).isGreaterThan(19_000);
+    assertThat(Scenario.getReplica(scenario.awaitLeader()).getLog().getStandbyLagMs())
+        .isGreaterThan(19_000);
 
     starts.forEach(Runnable::run);
     regions.awaitStandby();

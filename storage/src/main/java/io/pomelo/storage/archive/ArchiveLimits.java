@@ -6,7 +6,7 @@ package io.pomelo.storage.archive;
  * @param segmentBytes the length of log whose messages form one segment
  * @param objectBytes the size of each object but the last of a file; a power of two
  * @param blockBytes a block ends with the record that reaches this size
- * @param chunkBytes the unit of sequential reads and of their cache; a power of two
+ * @param chunkBytes the largest request for blocks, and its alignment; a power of two
  * @param cacheBytes for chunks, and as much again for directories and manifest pages
  * @param pageEntries the entries of a full manifest page
  */

@@ -19,6 +19,9 @@ public final class ArchiveReader {
 
   private static final int LINEAR_STEPS = 4;
 
+  /** Each may take two requests, and a read has a timeout. */
+  private static final int MAX_SKIPPED_BLOCKS = 15;
+
   private final SectionReader sections;
   private final ManifestTree tree;
   private final LoadingCache<FileId, SegmentDirectory> directories;
@@ -39,6 +42,30 @@ public final class ArchiveReader {
     return new SegmentDirectory(sections.readHead(segment.file()));
   }
 
+  /** As the other overload, but may also skip blocks in which {@code filter} selects nothing. */
+  public @Nullable FoundBlock findBlock(
+      Manifest manifest,
+      int stream,
+      long offset,
+      long minPosition,
+      long hintIndex,
+      Block.@Nullable Filter filter)
+      throws ObjectStoreException {
+    FoundBlock found = findBlock(manifest, stream, offset, minPosition, hintIndex);
+    for (int count = 0;
+        count < MAX_SKIPPED_BLOCKS
+            && filter != null
+            && found != null
+            && found.block().getNextRank() > 0
+            && !found.block().hasMatch(offset, filter);
+        count++) {
+      found =
+          findBlock(
+              manifest, stream, found.block().getEndOffset(), minPosition, found.segmentIndex());
+    }
+    return found;
+  }
+
   /**
    * Returns the first block of {@code stream} that ends above {@code offset}, or null. It may skip
    * those that became visible below {@code minPosition}.
@@ -55,12 +82,12 @@ public final class ArchiveReader {
       return null;
     }
     Block block = found.directory().readBlock(sections, found.segment().file(), found.block());
-    block.setNextRank(findNextRank(manifest, stream, found));
+    block.setNextRank(announceNextBlocks(manifest, stream, found));
     return new FoundBlock(block, found.segmentIndex());
   }
 
-  /** Spreads the bytes of a segment over its positions. */
-  private long findNextRank(Manifest manifest, int stream, Location previous) {
+  /** Returns the next block's rank, which spreads the bytes of a segment over its positions. */
+  private long announceNextBlocks(Manifest manifest, int stream, Location previous) {
     try {
       Location next =
           locateBlock(
@@ -73,6 +100,10 @@ public final class ArchiveReader {
         return 0;
       }
       ManifestEntry segment = next.segment();
+      sections.announceBlocks(
+          segment.file(),
+          next.directory().getFileOffset(next.block()),
+          next.directory().getStreamEndFileOffset(stream));
       double share =
           (double) next.directory().getFileOffset(next.block()) / (double) segment.file().length();
       return segment.startPosition()

@@ -16,6 +16,12 @@ import java.util.stream.IntStream;
 public final class Block {
   public static final int MAX_ENTRIES = 1024;
 
+  /** Selects entries, on any thread. */
+  @FunctionalInterface
+  public interface Filter {
+    boolean matchesEntry(long offset, long keyHash);
+  }
+
   private final long startOffset;
   private final ByteBuf content;
   private final long[] positions;
@@ -113,6 +119,21 @@ public final class Block {
       index++;
     }
     return timesMs[index];
+  }
+
+  /** Returns whether {@code filter} selects a live entry from {@code minOffset} on. */
+  boolean hasMatch(long minOffset, Filter filter) {
+    return IntStream.range((int) Math.max(0, minOffset - startOffset), positions.length)
+        .anyMatch(
+            index ->
+                positions[index] != 0
+                    && filter.matchesEntry(
+                        startOffset + index,
+                        MessageRecord.getKeyHash(content, recordIndexes[index])));
+  }
+
+  long getEndOffset() {
+    return startOffset + positions.length;
   }
 
   /** Returns the highest position of a record with {@code key}, or 0. */

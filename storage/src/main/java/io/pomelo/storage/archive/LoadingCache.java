@@ -54,11 +54,9 @@ final class LoadingCache<K, V> {
     return slots.containsKey(key);
   }
 
-  /** Makes {@link #containsKey} true without a load, and returns false if it already was. */
-  synchronized boolean markKey(K key) {
-    boolean isNew = !slots.containsKey(key);
+  /** Makes {@link #containsKey} true without a load. */
+  void markKey(K key) {
     getSlot(key);
-    return isNew;
   }
 
   synchronized void removeKey(K key) {

@@ -2,29 +2,30 @@ package io.pomelo.storage.archive;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.storage.archive.ReadPlan.Range;
 import io.pomelo.storage.object.ObjectStoreException;
 import io.pomelo.storage.object.ObjectStoreException.Reason;
 import io.pomelo.storage.object.StoreConnection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/**
- * Reads verified sections of one group's files, and blocks. An isolated read requests exactly its
- * bytes. Once reads come close to each other, whole chunks are requested, cached and read ahead.
- */
+/** Reads verified sections of one group's files, and blocks. */
 public final class SectionReader {
-  private static final int READ_AHEAD_CHUNKS = 3;
-
-  private record ChunkKey(FileId id, long number) {}
+  /** Leaves threads of {@link StoreConnection#readers} for the reads that clients wait for. */
+  private static final int MAX_PENDING_PREFETCHES = 20;
 
   private final StoreConnection connection;
   private final int groupId;
-  private final int chunkBytes;
-  private final LoadingCache<ChunkKey, byte[]> chunks;
+  private final LoadingCache<Range, byte[]> cache;
+  private final ReadPlan plan;
+  private final AtomicInteger pendingPrefetchCount = new AtomicInteger();
 
   public SectionReader(StoreConnection connection, int groupId, ArchiveLimits limits) {
     this.connection = connection;
     this.groupId = groupId;
-    chunkBytes = limits.chunkBytes();
-    chunks = new LoadingCache<>(limits.cacheBytes(), chunk -> chunk.length);
+    cache = new LoadingCache<>(limits.cacheBytes(), content -> content.length);
+    plan = new ReadPlan(limits, cache);
   }
 
   /** Returns the content of the last section. */
@@ -44,62 +45,67 @@ public final class SectionReader {
     return verifySection(file, offset, Unpooled.wrappedBuffer(section));
   }
 
-  /** Like {@link #readSection}, for a section whose neighbors may be read soon. */
+  /** Like {@link #readSection}, through the cache and the {@link ReadPlan}. */
   ByteBuf readBlock(ArchiveFile file, long offset, long endOffset) throws ObjectStoreException {
-    long size = getChunkBytes(file);
-    long firstNumber = offset / size;
-    long lastNumber = (endOffset - 1) / size;
-    boolean isSequential = chunks.containsKey(new ChunkKey(file.id(), firstNumber - 1));
-    if (chunks.markKey(new ChunkKey(file.id(), firstNumber)) && !isSequential) {
-      return readSection(file, offset, endOffset);
+    boolean isPlanned = plan.isPlanned(file, offset);
+    List<Range> ranges = new ArrayList<>();
+    for (long next = offset; next < endOffset; next = plan.getChunkEndOffset(file, next)) {
+      long end = Math.min(endOffset, plan.getChunkEndOffset(file, next));
+      ranges.add(plan.selectRange(file, next, end));
     }
-    for (int distance = 1; isSequential && distance <= READ_AHEAD_CHUNKS; distance++) {
-      prefetchChunk(file, lastNumber + distance);
+    if (isPlanned) {
+      int maxCount = MAX_PENDING_PREFETCHES - pendingPrefetchCount.get();
+      plan.takePrefetchRanges(file, endOffset - 1, maxCount).forEach(this::prefetchRange);
     }
-    ByteBuf[] pieces = new ByteBuf[(int) (lastNumber - firstNumber + 1)];
-    for (long number = firstNumber; number <= lastNumber; number++) {
-      long start = Math.max(offset, number * size);
-      long end = Math.min(endOffset, (number + 1) * size);
-      pieces[(int) (number - firstNumber)] =
-          Unpooled.wrappedBuffer(getChunk(file, number), (int) (start % size), (int) (end - start));
+    ByteBuf[] pieces = new ByteBuf[ranges.size()];
+    for (int index = 0; index < pieces.length; index++) {
+      Range range = ranges.get(index);
+      long start = Math.max(offset, range.offset());
+      long end = Math.min(endOffset, range.endOffset());
+      pieces[index] =
+          Unpooled.wrappedBuffer(
+              loadRange(range), (int) (start - range.offset()), (int) (end - start));
     }
     try {
       return verifySection(
           file, offset, pieces.length == 1 ? pieces[0] : Unpooled.copiedBuffer(pieces));
     } catch (ObjectStoreException e) {
       // An operator may replace the object.
-      for (long number = firstNumber; number <= lastNumber; number++) {
-        chunks.removeKey(new ChunkKey(file.id(), number));
-      }
+      ranges.forEach(cache::removeKey);
       throw e;
     }
   }
 
-  private long getChunkBytes(ArchiveFile file) {
-    return Math.min(chunkBytes, 1L << file.objectShift());
+  /** See {@link ReadPlan#announceRead}. */
+  void announceBlocks(ArchiveFile file, long offset, long endOffset) {
+    plan.announceRead(file, offset, endOffset);
   }
 
-  private void prefetchChunk(ArchiveFile file, long number) {
-    if (number * getChunkBytes(file) < file.headOffset()
-        && chunks.markKey(new ChunkKey(file.id(), number))) {
-      connection
-          .readers()
-          .execute(
-              () -> {
-                try {
-                  getChunk(file, number);
-                } catch (ObjectStoreException _) {
-                  // The read that needs the chunk reports its own failure.
-                }
-              });
+  private void prefetchRange(Range range) {
+    pendingPrefetchCount.incrementAndGet();
+    connection
+        .readers()
+        .execute(
+            () -> {
+              try {
+                loadRange(range);
+              } catch (ObjectStoreException _) {
+                // The read that needs the range reports its own failure.
+              } finally {
+                pendingPrefetchCount.decrementAndGet();
+              }
+            });
+  }
+
+  private byte[] loadRange(Range range) throws ObjectStoreException {
+    try {
+      return cache.getValue(
+          range, () -> readRange(range.file(), range.offset(), range.endOffset()));
+    } catch (ObjectStoreException e) {
+      // In a truncated object, a shorter range may be readable.
+      cache.removeKey(range);
+      throw e;
     }
-  }
-
-  private byte[] getChunk(ArchiveFile file, long number) throws ObjectStoreException {
-    long offset = number * getChunkBytes(file);
-    return chunks.getValue(
-        new ChunkKey(file.id(), number),
-        () -> readRange(file, offset, Math.min(offset + getChunkBytes(file), file.length())));
   }
 
   /** The range is within one object. */

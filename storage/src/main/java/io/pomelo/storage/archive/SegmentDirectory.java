@@ -125,6 +125,11 @@ public final class SegmentDirectory {
     return fileOffsets[block];
   }
 
+  /** Returns the file offset after the last block of {@code stream}, which has one. */
+  long getStreamEndFileOffset(int stream) {
+    return fileOffsets[firstBlocks[Arrays.binarySearch(streams, stream) + 1]];
+  }
+
   long estimateMemoryBytes() {
     return 16L * streams.length + 28L * fileOffsets.length + 80L * totalBytesByTopicId.size();
   }

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One compaction, on the replica thread. A first scan of the references counts live bytes, from
  * which ranges are selected. A second scan collects the references into those ranges, which are
- * then copied one by one.
+ * then copied one by one. If a large prefix takes several passes, only the first one counts.
  *
  * <p>A record without a reference never gets one again, so the result stays valid while apply
  * continues.
@@ -40,20 +40,32 @@ public final class CompactionPass {
   private ReferenceScan scan;
   private @Nullable Runnable nextBatch;
 
-  /** {@code scanFactory} returns a scan that includes all references below a position. */
+  /**
+   * {@code scanFactory} returns a scan that includes all references below a position. If {@code
+   * previous} has left a part of a large prefix, this pass continues it.
+   */
   public CompactionPass(
       CompactedStore store,
       CompactionGoal goal,
       CompactionPolicy policy,
       LongFunction<ReferenceScan> scanFactory,
-      StorageExecutors executors) {
+      StorageExecutors executors,
+      @Nullable CompactionPass previous) {
     this.store = store;
     this.goal = goal;
     this.policy = policy;
     this.scanFactory = scanFactory;
     this.executors = executors;
-    planner = new CompactionPlanner(goal, store.getBoundary(), store.listFiles(), store::isDamaged);
-    scan = scanFactory.apply(goal.endPosition());
+    if (previous != null
+        && !store.hasDamagedFiles()
+        && previous.planner.canContinue(store.getBoundary(), goal)) {
+      planner = previous.planner;
+      scan = planCopies(planner.selectNextRanges(goal));
+    } else {
+      planner =
+          new CompactionPlanner(goal, store.getBoundary(), store.listFiles(), store::isDamaged);
+      scan = scanFactory.apply(goal.endPosition());
+    }
   }
 
   /**
@@ -62,7 +74,12 @@ public final class CompactionPass {
   public boolean advancePass() {
     try {
       if (phase == Phase.COUNTING && advanceScan(planner)) {
-        planCopies();
+        List<PositionRange> ranges = planner.selectRanges(policy);
+        if (ranges.isEmpty()) {
+          phase = Phase.FINISHED;
+        } else {
+          scan = planCopies(ranges);
+        }
       } else if (phase == Phase.COLLECTING && advanceScan(this::collectReference)) {
         startNextCopy();
       } else if (nextBatch != null && policy.tryStartBatch()) {
@@ -86,20 +103,16 @@ public final class CompactionPass {
     return status == ScanStatus.COMPLETE;
   }
 
-  private void planCopies() {
-    List<PositionRange> ranges = planner.selectRanges(policy);
-    if (ranges.isEmpty()) {
-      phase = Phase.FINISHED;
-      return;
-    }
+  /** Returns the scan that collects the references into {@code ranges}. */
+  private ReferenceScan planCopies(List<PositionRange> ranges) {
     ranges.forEach(
         range ->
             copies.add(
                 new RangeCopy(
                     store, range, goal.fileBytes(), batch -> nextBatch = batch, this::finishCopy)));
     rangeStarts = ranges.stream().mapToLong(PositionRange::start).toArray();
-    scan = scanFactory.apply(ranges.getLast().end());
     phase = Phase.COLLECTING;
+    return scanFactory.apply(ranges.getLast().end());
   }
 
   private void collectReference(long position, int size, int checksum) {

@@ -1,6 +1,7 @@
 package io.pomelo.storage.compaction;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -15,6 +16,9 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   /** This many adjacent files are merged if each is below the reciprocal share of a full file. */
   private static final int MERGED_FILE_COUNT = 8;
 
+  /** Counts are reused only if they cover this multiple of the records that a pass may copy. */
+  private static final int MIN_REUSED_PASS_COUNT = 4;
+
   private final CompactionGoal goal;
   private final long boundary;
   private final List<CompactedFile> files;
@@ -27,8 +31,13 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   private final int[] liveCounts;
 
   private final List<PositionRange> ranges = new ArrayList<>();
+  private CompactionGoal limits;
   private long copiedBytes;
   private long copiedRecords;
+
+  // The log regions from nextRegion up to targetPosition are to be copied.
+  private int nextRegion;
+  private long targetPosition;
 
   CompactionPlanner(
       CompactionGoal goal,
@@ -36,6 +45,8 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
       List<CompactedFile> files,
       Predicate<CompactedFile> isDamaged) {
     this.goal = goal;
+    limits = goal;
+    nextRegion = files.size();
     this.boundary = boundary;
     this.files = files;
     this.isDamaged = isDamaged;
@@ -114,18 +125,45 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
 
   /** A prefix that exceeds the limits takes several passes, of which the first may free nothing. */
   private void selectLogPrefix(CompactionPolicy policy) {
-    long targetPosition = Math.min(goal.requiredPosition(), goal.endPosition());
+    targetPosition = Math.min(goal.requiredPosition(), goal.endPosition());
     long bestBoundary = findCheapestBoundary();
     if (bestBoundary > Math.max(targetPosition, goal.startPosition())
         && policy.shouldCopyPrefix(bestBoundary, this::countLiveBytesBelow)) {
       targetPosition = bestBoundary;
     }
-    int region = files.size();
-    while (getLogPosition(region) < targetPosition && tryReserve(region)) {
-      region++;
+    selectLogRegions(boundary);
+  }
+
+  /**
+   * Returns whether the limits have left a part of the prefix, which starts at {@code
+   * currentBoundary} and is still needed, and counting again would cost far more than one pass
+   * copies. A count never rises, so an old one still bounds the memory and the space of a pass.
+   */
+  boolean canContinue(long currentBoundary, CompactionGoal nextGoal) {
+    return currentBoundary == getLogPosition(nextRegion)
+        && currentBoundary == nextGoal.startPosition()
+        && currentBoundary < targetPosition
+        && Arrays.stream(liveCounts).asLongStream().sum() / MIN_REUSED_PASS_COUNT
+            >= nextGoal.maxCopiedRecords();
+  }
+
+  /** Returns the next part of the prefix, within the limits of {@code nextGoal}. */
+  List<PositionRange> selectNextRanges(CompactionGoal nextGoal) {
+    limits = nextGoal;
+    copiedBytes = 0;
+    copiedRecords = 0;
+    ranges.clear();
+    selectLogRegions(getLogPosition(nextRegion));
+    return ranges;
+  }
+
+  private void selectLogRegions(long startPosition) {
+    int firstRegion = nextRegion;
+    while (getLogPosition(nextRegion) < targetPosition && tryReserve(nextRegion)) {
+      nextRegion++;
     }
-    if (region > files.size()) {
-      ranges.add(new PositionRange(boundary, getLogPosition(region)));
+    if (nextRegion > firstRegion) {
+      ranges.add(new PositionRange(startPosition, getLogPosition(nextRegion)));
     }
   }
 
@@ -183,8 +221,8 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   private boolean tryReserve(int region) {
     if (copiedRecords > 0
         && liveCounts[region] > 0
-        && (copiedBytes + liveBytes[region] > goal.maxCopiedBytes()
-            || copiedRecords + liveCounts[region] > goal.maxCopiedRecords())) {
+        && (copiedBytes + liveBytes[region] > limits.maxCopiedBytes()
+            || copiedRecords + liveCounts[region] > limits.maxCopiedRecords())) {
       return false;
     }
     copiedBytes += liveBytes[region];

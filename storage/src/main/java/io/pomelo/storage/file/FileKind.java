@@ -26,6 +26,7 @@ public enum FileKind {
       case "marker" -> MARKER;
       case "timer-bodies", "timer-body-slots" -> TIMER_BODIES;
       case String other when other.endsWith(".log") -> LOG;
+      case String other when other.endsWith(".keys") -> INDEX;
       case String other when other.endsWith(".records") -> COMPACTED;
       case String other when other.startsWith("checkpoint") -> CHECKPOINT;
       default -> OTHER;

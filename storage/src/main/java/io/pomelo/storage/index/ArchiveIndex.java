@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 public interface ArchiveIndex {
   /**
    * Finds the first block of {@code stream} that ends above {@code offset}, or null. It may skip
-   * those that became visible below {@code minPosition}.
+   * those that became visible below {@code minPosition}, or in which {@code filter} selects
+   * nothing.
    */
   void findBlock(
       int stream,
       long offset,
       long minPosition,
+      Block.@Nullable Filter filter,
       Consumer<@Nullable Block> onFound,
       Consumer<IOException> onFailure);
 

@@ -3,6 +3,7 @@ package io.pomelo.storage.index;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.storage.archive.Block;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
 import java.io.IOException;
@@ -120,6 +121,7 @@ final class PartReader {
                   local.row(),
                   local.baseOffset() + offset,
                   part instanceof IndexPart.Inherited ? layout.expiredPosition() : 0,
+                  mode == ReadMode.SKIPPING ? createBlockFilter(layout, local) : null,
                   count,
                   mode,
                   target,
@@ -136,6 +138,18 @@ final class PartReader {
     }
   }
 
+  private static Block.@Nullable Filter createBlockFilter(
+      QueueLayout layout, IndexPart.Local part) {
+    KeyFilter filter = layout.filter();
+    if (filter == null) {
+      return null;
+    }
+    return (storedOffset, keyHash) -> {
+      long offset = storedOffset - part.baseOffset();
+      return offset >= part.endOffset() || filter.matchesEntry(offset, keyHash);
+    };
+  }
+
   private TieredRows getStore(IndexPart.Local part) {
     return part instanceof IndexPart.Imported ? importedStore : inheritedStore;
   }
@@ -145,7 +159,7 @@ final class PartReader {
   }
 
   private static boolean needsRoutingHashes(QueueLayout layout, ReadMode mode) {
-    return mode == ReadMode.ROUTED || (mode == ReadMode.EXACT && layout.filter() != null);
+    return mode == ReadMode.ROUTED || (!mode.isLocal() && layout.filter() != null);
   }
 
   private static boolean lacksRoutingHash(IndexEntries entries, int index) {

@@ -412,6 +412,7 @@ public final class QueueIndexStore {
         QueueIds.getRow(queueId),
         storedOffset,
         storedRows.getExpiredPosition(QueueIds.getRow(queueId)),
+        /* filter= */ null,
         maxCount,
         mode,
         target,

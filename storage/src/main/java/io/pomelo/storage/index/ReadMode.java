@@ -14,6 +14,10 @@ public enum ReadMode {
   LOCAL,
   /** Returns exactly the queue's entries. */
   EXACT,
+  /**
+   * Like {@link #EXACT}, and may start after archived blocks that have only the keys of siblings.
+   */
+  SKIPPING,
   /** Like {@link #EXACT}, and each entry of a part has its whole key hash. */
   ROUTED;
 

@@ -1,5 +1,6 @@
 package io.pomelo.storage.index;
 
+import io.pomelo.storage.archive.Block;
 import io.pomelo.storage.queue.QueueStore;
 import java.io.IOException;
 import java.util.Objects;
@@ -54,11 +55,13 @@ final class TieredRows {
    * See {@link QueueStore#readEntries}.
    *
    * @param expiredPosition archived entries below this visible position may be skipped
+   * @param filter archived entries that it does not select may be skipped too
    */
   void readEntries(
       int row,
       long offset,
       long expiredPosition,
+      Block.@Nullable Filter filter,
       int maxCount,
       ReadMode mode,
       IndexEntries target,
@@ -69,7 +72,8 @@ final class TieredRows {
     long archivedEndOffset = getArchivedEndOffset(row);
     LongConsumer continuation =
         next ->
-            readEntries(row, next, expiredPosition, maxCount, mode, target, onSuccess, onFailure);
+            readEntries(
+                row, next, expiredPosition, filter, maxCount, mode, target, onSuccess, onFailure);
     if (mode == ReadMode.ON_DISK || maxCount == 0 || !isArchived(row, offset)) {
       long localOffset = Math.max(offset, archivedEndOffset);
       local.readEntries(
@@ -93,6 +97,7 @@ final class TieredRows {
             toStream(row),
             Math.max(offset, archived.getStartOffset(toStream(row))),
             expiredPosition,
+            filter,
             block -> {
               if (block == null) {
                 continuation.accept(archivedEndOffset);

@@ -30,6 +30,9 @@ final class Bucket implements Encodable {
   /** Assumes that each cancellation since the latest census names another live timer. */
   private long liveCount;
 
+  /** The part of {@link #liveCount} in hidden queues. Only a census lowers it. */
+  private long hiddenCount;
+
   private boolean needsCensus;
 
   Bucket(BucketKind kind, long startMs, int widthMs, int queueId, long replayOffset) {
@@ -112,6 +115,14 @@ final class Bucket implements Encodable {
 
   void addLiveCount(long count) {
     liveCount += count;
+  }
+
+  long getHiddenCount() {
+    return hiddenCount;
+  }
+
+  void addHiddenCount(long count) {
+    hiddenCount += count;
   }
 
   /** Returns whether the live count may be wrong. */

@@ -403,6 +403,8 @@ final class BucketTable implements Encodable {
     bucket.addTimer(dueMs, position);
     if (!context.isQueuePresent().test(targetQueueId, position, checksum, keyHash)) {
       bucket.addLiveCount(-1);
+    } else if (context.isQueuePresent().isHidden(targetQueueId)) {
+      bucket.addHiddenCount(1);
     }
     long attribute =
         ScheduleEvents.encodeAttribute(

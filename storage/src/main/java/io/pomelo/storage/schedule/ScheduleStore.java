@@ -148,7 +148,7 @@ public final class ScheduleStore {
 
   /** Starts a census, which the caller advances. At most one may be in use. */
   public TimerCensus startCensus() {
-    return new TimerCensus(table, scans);
+    return new TimerCensus(table, scans, context.isQueuePresent());
   }
 
   /** Starts a sweep, which the caller advances. It keeps the timers at the selected positions. */
@@ -167,14 +167,19 @@ public final class ScheduleStore {
         .searchFrom(query.fromMs());
   }
 
-  /** Returns the first {@code maxCount} buckets with live timers that overlap a time range. */
+  /**
+   * Returns the first {@code maxCount} buckets with live timers that overlap a time range. The
+   * timers of hidden queues count in the source of their move.
+   */
   public List<TimerCount> countTimers(long fromMs, long toMs, int maxCount) {
     List<TimerCount> counts = new ArrayList<>();
+    boolean hasHiddenQueues = context.isQueuePresent().hasHiddenQueues();
     for (Bucket bucket = table.getLayout().findPendingBucketFrom(toDueMs(fromMs));
         bucket != null && bucket.getStartMs() < toMs && counts.size() < maxCount;
         bucket = table.getLayout().findPendingBucketFrom(bucket.getEndMs())) {
-      if (bucket.getLiveCount() > 0) {
-        counts.add(new TimerCount(bucket.getStartMs(), bucket.getEndMs(), bucket.getLiveCount()));
+      long timerCount = bucket.getLiveCount() - (hasHiddenQueues ? bucket.getHiddenCount() : 0);
+      if (timerCount > 0) {
+        counts.add(new TimerCount(bucket.getStartMs(), bucket.getEndMs(), timerCount));
       }
     }
     return counts;

@@ -10,6 +10,16 @@ import io.pomelo.storage.queue.EntryBatch;
 public interface TargetFilter {
   boolean test(int queueId, long position, int checksum, long keyHash);
 
+  /** Returns whether a move is filling any queue, whose timers its source still owns. */
+  default boolean hasHiddenQueues() {
+    return false;
+  }
+
+  /** Returns whether {@code queueId} is such a queue. */
+  default boolean isHidden(int queueId) {
+    return false;
+  }
+
   /** Tests the timer of a SCHEDULE event. */
   default boolean testEvent(EntryBatch events, int index) {
     return test(

@@ -36,21 +36,29 @@ public final class TimerCensus {
   /** The scan of one bucket, and its result. */
   private static final class Count implements BucketScan.Visitor {
     final BucketScan scan;
+    final TargetFilter targets;
     final long previousLiveCount;
+    final long previousHiddenCount;
 
     /** By offset from the start of the scan. */
     final BitSet liveEvents = new BitSet();
 
     long liveCount;
+    long hiddenCount;
 
-    Count(BucketScan scan) {
+    Count(BucketScan scan, TargetFilter targets) {
       this.scan = scan;
+      this.targets = targets;
+      previousHiddenCount = scan.getBucket().getHiddenCount();
       previousLiveCount = scan.getBucket().beginCensus();
     }
 
     @Override
     public void visitTimer(EntryBatch events, int index, long dueMs) {
       liveCount++;
+      if (targets.isHidden(ScheduleEvents.getTargetQueueId(events.getAttribute(index)))) {
+        hiddenCount++;
+      }
       keepEvent(events, index);
     }
 
@@ -66,6 +74,7 @@ public final class TimerCensus {
 
   private final BucketTable table;
   private final BucketScan.Factory scans;
+  private final TargetFilter targets;
   private final ArrayDeque<Bucket> roundBuckets = new ArrayDeque<>();
 
   /** When each mostly dead bucket is to be counted again and purged. */
@@ -81,9 +90,10 @@ public final class TimerCensus {
   private long nextStepMs = Long.MIN_VALUE;
   private long lastStepMs;
 
-  TimerCensus(BucketTable table, BucketScan.Factory scans) {
+  TimerCensus(BucketTable table, BucketScan.Factory scans, TargetFilter targets) {
     this.table = table;
     this.scans = scans;
+    this.targets = targets;
     countAllBuckets();
   }
 
@@ -175,7 +185,7 @@ public final class TimerCensus {
   private @Nullable Count startCount() {
     for (Bucket bucket = roundBuckets.poll(); bucket != null; bucket = roundBuckets.poll()) {
       if (isCountable(bucket)) {
-        return new Count(scans.scanLiveTimers(bucket));
+        return new Count(scans.scanLiveTimers(bucket), targets);
       }
     }
     return null;
@@ -203,6 +213,7 @@ public final class TimerCensus {
       runningCount = null;
       if (isCountable(bucket)) {
         bucket.addLiveCount(count.liveCount - count.previousLiveCount);
+        bucket.addHiddenCount(count.hiddenCount - count.previousHiddenCount);
         planPurge(count, monotonicMs, wallTimeMs);
       }
     }

@@ -139,6 +139,43 @@ class CompactedStoreTest {
   }
 
   @Test
+  void largePrefixIsCountedOnceAndKeepsTheMemoryLimit() {
+    fixture.continuesPasses = true;
+    fixture.maxCopiedRecords = 1000;
+    fixture.appendRecords(5000, 10, 1000);
+
+    int passCount = 0;
+    while (!fixture.log.isEmpty()) {
+      fixture.compactLog();
+      assertThat(fixture.log.size()).isGreaterThanOrEqualTo(5000 - 1000 * ++passCount);
+    }
+
+    assertThat(passCount).isEqualTo(6);
+    assertThat(fixture.scanCount).isEqualTo(1 + passCount);
+    fixture.assertReadable(fixture.liveRecords);
+  }
+
+  @Test
+  void passAfterAFailedCopyCountsAgain() {
+    fixture.continuesPasses = true;
+    fixture.maxCopiedRecords = 1000;
+    fixture.appendRecords(6000, 10, 1000);
+    fixture.compactLog();
+    long boundary = fixture.store.getBoundary();
+    Map.Entry<Long, ByteBuf> unreadable = fixture.log.pollFirstEntry();
+    fixture.compactLog();
+    assertThat(fixture.store.getBoundary()).isEqualTo(boundary);
+    fixture.log.put(unreadable.getKey(), unreadable.getValue());
+    fixture.scanCount = 0;
+
+    fixture.compactLog();
+
+    assertThat(fixture.scanCount).isEqualTo(2);
+    assertThat(fixture.store.getBoundary()).isGreaterThan(boundary);
+    fixture.assertReadable(fixture.liveRecords);
+  }
+
+  @Test
   void filesShrinkAsRecordsDieWithinTwiceTheWritesOfTheFirstCopy() {
     fixture.appendRecords(1000, 1000, 10_000);
     fixture.compactLog();

@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A compacted store with real checkpoints, over a log in memory whose live records a test controls.
@@ -46,7 +47,10 @@ final class CompactionFixture implements RecordReader {
 
   boolean hasChecksums = true;
   long maxCopiedRecords = Long.MAX_VALUE;
+  boolean continuesPasses;
+  int scanCount;
 
+  private @Nullable CompactionPass previousPass;
   private final long originPosition = endPosition;
   private final RandomGenerator random = new SplittableRandom(1);
   private CheckpointStore checkpoints;
@@ -124,7 +128,16 @@ final class CompactionFixture implements RecordReader {
             FILE_BYTES);
     CompactionPass pass =
         new CompactionPass(
-            store, goal, CompactionPolicy.IMMEDIATE, _ -> scan, executors.getExecutors());
+            store,
+            goal,
+            CompactionPolicy.IMMEDIATE,
+            _ -> {
+              scanCount++;
+              return scan;
+            },
+            executors.getExecutors(),
+            continuesPasses ? previousPass : null);
+    previousPass = pass;
     while (!pass.advancePass()) {
       executors.runAll();
     }

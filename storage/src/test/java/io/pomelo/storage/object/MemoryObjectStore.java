@@ -33,6 +33,7 @@ public final class MemoryObjectStore implements ObjectStore {
   private final List<Runnable> delayedRequests = new ArrayList<>();
   private Supplier<Fault> faults = () -> Fault.NONE;
   private long readCount;
+  private long readBytes;
 
   /** {@code source} is asked once for each request. */
   public void setFaults(Supplier<Fault> source) {
@@ -47,6 +48,10 @@ public final class MemoryObjectStore implements ObjectStore {
   /** Returns the content itself, which a test may damage. */
   public NavigableMap<String, byte[]> getObjects() {
     return objects;
+  }
+
+  public long getReadBytes() {
+    return readBytes;
   }
 
   public long getReadCount() {
@@ -71,6 +76,7 @@ public final class MemoryObjectStore implements ObjectStore {
   @Override
   public byte[] readRange(String key, long offset, int length) throws ObjectStoreException {
     runRequest(key, () -> readCount++);
+    readBytes += length;
     byte[] content = objects.get(key);
     if (content == null) {
       throw new ObjectStoreException(Reason.MISSING, formatUrl(key), "");

@@ -142,6 +142,7 @@ public final class SelfAssignmentService {
   private void handleMemberReport(Request request, ReportMembersRequest report) {
     reportedCounts.forEach(previous -> setMemberCount(previous.subscription(), 0));
     reportedCounts = report.counts();
+    directory.setRemotingTopicIds(Set.copyOf(report.topicIds()));
     reportedCounts.forEach(current -> setMemberCount(current.subscription(), current.count()));
     request.sendResponse(Encodable.EMPTY);
   }
@@ -303,14 +304,14 @@ public final class SelfAssignmentService {
         subscription == null ? 0 : subscriptions.getCreationTimeMs(subscription),
         requiresConfirmation,
         subscription != null && awaitsHandover(subscription, queueId),
-        queueTable.listOffsetEpochs(queueId),
+        queueTable.getEpochs().listOffsetEpochs(queueId),
         // Below format version 3, a tool's commit at the watermark cannot drop the ranges.
         subscription != null && (requiresConfirmation || hasFormatVersion3())
             ? subscription.getProgress().getProgress(directory.getSlot(queueId))
             : new QueueProgress(0, List.of()),
         subscription != null && findLock(subscription, queueId) != null,
         findHashRange(queueId),
-        queueTable.getAncestry(queueId),
+        queueTable.getEpochs().getAncestry(queueId),
         context.log().getAppliedPosition());
   }
 

@@ -3,8 +3,7 @@ package io.pomelo.broker.consumer.delivery;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.storage.index.IndexEntries;
-import io.pomelo.storage.index.QueueIndexStore;
-import java.io.IOException;
+import io.pomelo.storage.index.ReadMode;
 
 /** One read of the next index entries of one cursor, and then of their records. */
 abstract class CursorRead implements BatchRead.Listener {
@@ -36,23 +35,17 @@ abstract class CursorRead implements BatchRead.Listener {
   }
 
   private void startRead(BatchRead read) {
+    IndexEntries entries = new IndexEntries(entryCount);
     queueTable
         .getIndexStore()
         .readEntries(
             cursor.getQueueId(),
             cursor.getOffset(),
             entryCount,
-            new QueueIndexStore.ReadCallback() {
-              @Override
-              public void onEntries(IndexEntries entries) {
-                loadRecords(read, entries);
-              }
-
-              @Override
-              public void onFailure(IOException failure) {
-                onFailed(read, failure);
-              }
-            });
+            ReadMode.SKIPPING,
+            entries,
+            () -> loadRecords(read, entries),
+            failure -> onFailed(read, failure));
   }
 
   private void loadRecords(BatchRead read, IndexEntries entries) {

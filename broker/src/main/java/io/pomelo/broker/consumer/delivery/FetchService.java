@@ -11,6 +11,7 @@ import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
 import io.pomelo.protocol.consumer.FetchRequest;
@@ -20,6 +21,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.storage.archive.Block;
 import io.pomelo.storage.index.KeyFilter;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.index.RemoteIndex;
@@ -96,8 +98,12 @@ public final class FetchService {
     QueueCursor cursor =
         new QueueCursor(
             fetch.queueId(), fetch.startOffset(), endOffset, tagFilter, fetch.keyHash());
-    int entryCount = (int) Math.min(endOffset - fetch.startOffset(), BatchRead.MAX_ENTRY_COUNT);
-    new PendingFetch(request, cursor, entryCount, fetch.maxBytes()).submitRead(0);
+    int maxEntryCount =
+        indexStore.isRemote(fetch.queueId(), fetch.startOffset())
+            ? Block.MAX_ENTRIES
+            : BatchRead.MAX_ENTRY_COUNT;
+    int entryCount = (int) Math.min(endOffset - fetch.startOffset(), maxEntryCount);
+    new PendingFetch(request, cursor, entryCount, fetch).submitRead(0);
   }
 
   private void checkHashRange(FetchRequest fetch) {
@@ -165,10 +171,14 @@ public final class FetchService {
   private final class PendingFetch extends CursorRead {
     private final Request request;
     private final int queueId;
+    private final boolean isRanked;
     private final @Nullable KeyFilter filter;
 
-    PendingFetch(Request request, QueueCursor cursor, int entryCount, int maxBytes) {
-      super(readScheduler, request.connection(), cursor, entryCount, maxBytes);
+    PendingFetch(Request request, QueueCursor cursor, int entryCount, FetchRequest fetch) {
+      super(readScheduler, request.connection(), cursor, entryCount, fetch.maxBytes());
+      isRanked =
+          fetch.membershipId() == FetchRequest.NO_MEMBERSHIP
+              && fetch.epoch() == FetchRequest.RANKED_EPOCH;
       this.request = request;
       queueId = cursor.getQueueId();
       filter = indexStore.getLayout(queueId).filter();
@@ -181,7 +191,13 @@ public final class FetchService {
       // knows.
       if (queueTable.findTopic(queueId) != null
           && Objects.equals(filter, indexStore.getLayout(queueId).filter())) {
-        request.sendResponse(read::encodeEntries);
+        request.sendResponse(
+            target -> {
+              if (isRanked && read.getNextRank() > 0) {
+                DeliveryEntries.writeRank(target, read.getNextRank());
+              }
+              read.encodeEntries(target);
+            });
       } else {
         request.sendError(
             ErrorCode.REPLICA_UNAVAILABLE,

@@ -78,7 +78,7 @@ public final class StreamService implements AssignmentListener {
     unappliedAssignments = new UnappliedAssignments(context.clock());
     lastCheckNanos = context.clock().getMonotonicNanos();
     groups.addListener(this);
-    queueTable.addNarrowingListener(this::closeReaderStreams);
+    queueTable.getListeners().addNarrowingListener(this::closeReaderStreams);
     context
         .dispatcher()
         .registerRequestHandler(FrameType.OPEN_STREAM, OpenStreamRequest::decode, this::handleOpen);

@@ -59,7 +59,7 @@ public final class DeadLetterBacklog {
     context
         .dispatcher()
         .registerCommandHandler(CommandType.RESOLVE_ABSENT_OFFSETS, this::applyAbsentOffsets);
-    queueTable.addUpdateListener(() -> sparseQueueIds = null);
+    queueTable.getListeners().addUpdateListener(() -> sparseQueueIds = null);
   }
 
   /**

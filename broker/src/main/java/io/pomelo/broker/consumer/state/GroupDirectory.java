@@ -37,6 +37,9 @@ public final class GroupDirectory {
   private long lastLockPosition;
   private long expiredLockPosition;
 
+  /** The topics of this node's Remoting consumers. It is not replicated. */
+  private Set<Integer> remotingTopicIds = Set.of();
+
   GroupDirectory(
       QueueTable queueTable, int brokerGroupId, long lastMembershipId, long subscriptionVersion) {
     this.queueTable = queueTable;
@@ -53,6 +56,14 @@ public final class GroupDirectory {
 
   ConsumerGroup getOrAddGroup(String name) {
     return groupsByName.computeIfAbsent(name, _ -> new ConsumerGroup(name, queueTable.getMemory()));
+  }
+
+  public void setRemotingTopicIds(Set<Integer> topicIds) {
+    remotingTopicIds = topicIds;
+  }
+
+  boolean hasRemotingConsumers(int topicId) {
+    return remotingTopicIds.contains(topicId);
   }
 
   QueueReservations getReservations() {

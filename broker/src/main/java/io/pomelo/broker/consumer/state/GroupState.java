@@ -83,8 +83,10 @@ public final class GroupState {
             subscription ->
                 registry.getProvisionalIds().contains(subscription.getId())
                     || starts.findStart(subscription.getId()) != null
-                    || suspensions.isSuspended(subscription.getId()),
+                    || suspensions.isSuspended(subscription.getId())
+                    || getReconciler().isPaused(subscription.getId()),
             freeze,
+            log::getFormatVersion,
             (subscription, queueId) ->
                 directory.getDrainingQueueIds().contains(queueId)
                     || getMigration().excludesOldMembers(subscription, queueId));
@@ -166,6 +168,11 @@ public final class GroupState {
     return lowest;
   }
 
+  /** Returns whether {@code subscription} has members, and is not paused. */
+  public boolean hasActiveMembers(Subscription subscription) {
+    return !subscription.getMembers().isEmpty() && !reconciler.isPaused(subscription.getId());
+  }
+
   /** Returns the subscription with the lowest watermark in the queue. */
   public Optional<SubscriptionSummary> findSlowestSubscription(int queueId) {
     TopicQueues topic = directory.findTopicOfQueue(queueId);
@@ -179,7 +186,7 @@ public final class GroupState {
         .map(
             subscription ->
                 new SubscriptionSummary(
-                    subscription.getGroup().getName(), !subscription.getMembers().isEmpty()));
+                    subscription.getGroup().getName(), hasActiveMembers(subscription)));
   }
 
   /**
@@ -292,7 +299,8 @@ public final class GroupState {
       return;
     }
     List<Subscription> subscriptions = List.copyOf(topic.getSubscriptions());
-    if (topic.hasSameQueues(metadata)) {
+    if (topic.hasSameQueues(metadata)
+        || (getFormatVersion() >= FormatVersion.V4 && topic.tryRegroupQueues(metadata))) {
       // Other groups' changes alter the quotas, but a rebalance for each would keep revoking
       // queues.
       topic.updateQuotaOffsets(metadata);
@@ -307,13 +315,17 @@ public final class GroupState {
             subscription -> subscription.getSelfAssignment().removeQueue(topic.getQueueId(slot)));
       }
     }
+    int keptSlotCount = topic.getSlotCount() - removedSlots.length;
     directory.changeQueues(topic, metadata, removedSlots);
+    boolean hasOnlyLostQueues = removedSlots.length > 0 && topic.getSlotCount() == keptSlotCount;
     split.copyToChildren();
     for (Subscription subscription : subscriptions) {
       keyLeases.removeUnusedLeases(subscription);
       // Every member must learn the new layout, which may include groups that it has not joined.
       subscription.getMembers().forEach(assigner::markChanged);
-      assigner.rebalanceQueues(subscription);
+      if (!(hasOnlyLostQueues && assigner.isNearlyBalanced(subscription))) {
+        assigner.rebalanceQueues(subscription);
+      }
     }
     removeTopicWithoutQueues(topic);
     publishChanges();

@@ -1,12 +1,14 @@
 package io.pomelo.broker.consumer.state;
 
 import io.pomelo.broker.core.ShardFreeze;
+import io.pomelo.protocol.FormatVersion;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -20,11 +22,21 @@ import java.util.stream.IntStream;
  * up to its quota. The excess is revoked, and granted to another member only after its release. A
  * queue whose keys are all leased counts toward the quota of the holder. Open and sealed queues are
  * divided separately, because only the open ones carry new traffic.
+ *
+ * <p>From format version 4, each member's queues are spread over the hashes, so a move takes about
+ * as many from each member, and those that stay need not change their owners.
  */
 public final class QueueAssigner {
+  /** A member may exceed the equal share by this fraction after a move. */
+  private static final int TOLERANCE_DIVISOR = 8;
+
+  /** With fewer, two members have no tolerance. */
+  private static final int MIN_INTERLEAVED_QUEUES = 2 * TOLERANCE_DIVISOR;
+
   private final Set<Member> changedMembers = new LinkedHashSet<>();
   private final Predicate<Subscription> isWithheld;
   private final ShardFreeze freeze;
+  private final IntSupplier formatVersion;
   private final BiPredicate<Subscription, Integer> needsKeyLeases;
 
   /**
@@ -34,8 +46,10 @@ public final class QueueAssigner {
   public QueueAssigner(
       Predicate<Subscription> isWithheld,
       ShardFreeze freeze,
+      IntSupplier formatVersion,
       BiPredicate<Subscription, Integer> needsKeyLeases) {
     this.freeze = freeze;
+    this.formatVersion = formatVersion;
     this.needsKeyLeases = needsKeyLeases;
     this.isWithheld = isWithheld;
   }
@@ -64,9 +78,36 @@ public final class QueueAssigner {
       int[] freeQuotas =
           computeQuotas(
               subscription.getQueues().getTopicId(), slotSet, members.size(), stayingRanks);
-      revokeExcessQueues(subscription, slotSet.getSlots(), freeQuotas);
-      assignUnownedQueues(subscription, slotSet.getSlots(), freeQuotas);
+      int[] slots =
+          formatVersion.getAsInt() < FormatVersion.V4
+                  || slotSet.getSlots().length < MIN_INTERLEAVED_QUEUES
+              ? slotSet.getSlots()
+              : slotSet.getInterleavedSlots();
+      revokeExcessQueues(subscription, slots, freeQuotas);
+      assignUnownedQueues(subscription, slots, freeQuotas);
     }
+  }
+
+  /** Returns whether all queues are assigned, and no member has much more than an equal share. */
+  boolean isNearlyBalanced(Subscription subscription) {
+    int slotCount = subscription.getQueues().getSlotCount();
+    int[] queueCounts = new int[subscription.getMembers().size()];
+    int shareCount = slotCount / Math.max(1, queueCounts.length);
+    if (formatVersion.getAsInt() < FormatVersion.V4
+        || shareCount < TOLERANCE_DIVISOR
+        || !subscription.getQueues().hasOneQueuePerKey()) {
+      return false;
+    }
+    for (int slot = 0; slot < slotCount; slot++) {
+      Member owner = subscription.getOwnership().findOwner(slot);
+      if (owner == null
+          || subscription.getOwnership().isRevoked(slot)
+          || ++queueCounts[subscription.findRank(owner)]
+              > shareCount + shareCount / TOLERANCE_DIVISOR) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void revokeAllQueues(Subscription subscription) {

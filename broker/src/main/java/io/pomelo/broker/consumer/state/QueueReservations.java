@@ -179,7 +179,16 @@ public final class QueueReservations {
       reservationsByTopicId.values().removeIf(reservation -> !isPending(reservation));
       List<Integer> counts =
           requested.stream().map(QueueReservations.this::countSubscriptions).toList();
-      command.sendResponse(target -> Wire.writeList(target, counts, Wire::writeVarInt));
+      List<Integer> remotingTopicIds =
+          requested.stream()
+              .map(QueueReservation::topicId)
+              .filter(directory::hasRemotingConsumers)
+              .toList();
+      command.sendResponse(
+          target -> {
+            Wire.writeList(target, counts, Wire::writeVarInt);
+            Wire.writeList(target, remotingTopicIds, Wire::writeVarInt);
+          });
       return true;
     }
 

@@ -120,12 +120,12 @@ public final class Subscription {
     updateAccounting();
   }
 
-  public AddresseeState getAddresseeState() {
+  public AddresseeState getAddresseeState(boolean isPaused) {
     if (!members.stream().allMatch(Member::obeysKeyLeases)) {
       return AddresseeState.OUTDATED_MEMBER;
     }
     if (!members.isEmpty() || getSelfAssignment().getMemberCount() > 0) {
-      return AddresseeState.RUNNING;
+      return isPaused ? AddresseeState.STOPPED_UP_TO_DATE : AddresseeState.RUNNING;
     }
     return wasLastMemberUpToDate ? AddresseeState.STOPPED_UP_TO_DATE : AddresseeState.STOPPED;
   }

@@ -54,7 +54,7 @@ public final class SubscriptionReconciler {
     starts = state.getStarts();
     table = queueTable.getMetadata().getSubscriptions();
     table.byTopicId().keySet().forEach(this::findRefusedSubscription);
-    queueTable.addUpdateListener(this::applyMetadata);
+    queueTable.getListeners().addUpdateListener(this::applyMetadata);
     context
         .dispatcher()
         .registerCommandHandler(
@@ -72,6 +72,11 @@ public final class SubscriptionReconciler {
 
   public @Nullable SubscriptionMetadata findMetadata(SubscriptionId id) {
     return table.findSubscription(id.consumerGroup(), id.topicId());
+  }
+
+  public boolean isPaused(SubscriptionId id) {
+    SubscriptionMetadata metadata = findMetadata(id);
+    return metadata != null && metadata.isPaused();
   }
 
   /** Returns one refused subscription of each topic that has any, by topic id. */
@@ -128,6 +133,7 @@ public final class SubscriptionReconciler {
           previousTopic
               .byConsumerGroup()
               .forEach((name, old) -> applyChange(new SubscriptionId(name, entry.getKey()), old));
+          applyPauses(entry.getKey(), previousTopic);
         }
       }
     }
@@ -155,6 +161,22 @@ public final class SubscriptionReconciler {
     } else {
       starts.cancelStart(subscription);
     }
+  }
+
+  private void applyPauses(int topicId, TopicSubscriptions previousTopic) {
+    TopicQueues topic = directory.findTopic(topicId);
+    for (Subscription subscription :
+        topic == null ? List.<Subscription>of() : topic.getSubscriptions()) {
+      SubscriptionMetadata previous =
+          previousTopic.byConsumerGroup().get(subscription.getId().consumerGroup());
+      boolean wasPaused = previous != null && previous.isPaused();
+      if (isPaused(subscription.getId())) {
+        state.getAssigner().revokeAllQueues(subscription);
+      } else if (wasPaused) {
+        state.getAssigner().rebalanceQueues(subscription);
+      }
+    }
+    state.publishChanges();
   }
 
   private void createSubscriptions(int topicId) {

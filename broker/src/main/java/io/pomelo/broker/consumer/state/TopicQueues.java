@@ -24,10 +24,28 @@ public final class TopicQueues {
   /** The slots of the open queues, or those of the sealed ones. */
   static final class SlotSet {
     private int[] slots = {};
+    private int[] interleavedSlots = {};
     private int precedingQueueCount;
 
     int[] getSlots() {
       return slots;
+    }
+
+    /** Returns the slots in an order of which each run is spread evenly over all of them. */
+    int[] getInterleavedSlots() {
+      return interleavedSlots;
+    }
+
+    private void setSlots(int[] newSlots) {
+      slots = newSlots;
+      interleavedSlots = new int[slots.length];
+      int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(slots.length);
+      for (int counter = 0, count = 0; count < slots.length; counter++) {
+        int index = Integer.reverse(counter) >>> (Integer.SIZE - bitCount);
+        if (index < slots.length) {
+          interleavedSlots[count++] = slots[index];
+        }
+      }
     }
 
     /** Returns the number of the topic's queues of this kind in broker groups with lower ids. */
@@ -160,12 +178,36 @@ public final class TopicQueues {
     return ranges.equals(topic.listRanges(groupId));
   }
 
+  /** Adopts the ranges of {@code topic} if they have exactly the present queues, all open. */
+  boolean tryRegroupQueues(TopicMetadata topic) {
+    List<QueueRange> newRanges = topic.listRanges(groupId);
+    long knownVersion = getOpenedVersion();
+    int slot = 0;
+    for (QueueRange range : newRanges) {
+      for (int part = 0; part < range.queueCount(); part++, slot++) {
+        if (range.isSealed()
+            || range.openedVersion() > knownVersion
+            || slot == queueIds.length
+            || queueIds[slot] != range.firstQueueId() + part
+            || !hashRanges[slot].equals(range.hashRange().getPart(part, range.queueCount()))) {
+          return false;
+        }
+      }
+    }
+    if (slot < queueIds.length || sealedSlots.slots.length > 0) {
+      return false;
+    }
+    ranges = newRanges;
+    return true;
+  }
+
+  private long getOpenedVersion() {
+    return ranges.stream().mapToLong(QueueRange::openedVersion).max().orElse(0);
+  }
+
   /** From format version 3, includes the queues whose ids a later range of the topic has reused. */
   int[] listRemovedSlots(TopicMetadata topic, int formatVersion) {
-    long knownVersion =
-        formatVersion < FormatVersion.V3
-            ? Long.MAX_VALUE
-            : ranges.stream().mapToLong(QueueRange::openedVersion).max().orElse(0);
+    long knownVersion = formatVersion < FormatVersion.V3 ? Long.MAX_VALUE : getOpenedVersion();
     QueueIdSet keptIds =
         new QueueIdSet(
             topic.listRanges(groupId).stream()
@@ -190,10 +232,10 @@ public final class TopicQueues {
     }
     ranges = topic.listRanges(groupId);
     queueIds = queues.stream().mapToInt(QueueMetadata::queueId).toArray();
-    openSlots.slots =
-        IntStream.range(0, queues.size()).filter(slot -> !queues.get(slot).isSealed()).toArray();
-    sealedSlots.slots =
-        IntStream.range(0, queues.size()).filter(slot -> queues.get(slot).isSealed()).toArray();
+    openSlots.setSlots(
+        IntStream.range(0, queues.size()).filter(slot -> !queues.get(slot).isSealed()).toArray());
+    sealedSlots.setSlots(
+        IntStream.range(0, queues.size()).filter(slot -> queues.get(slot).isSealed()).toArray());
     hashRanges = queues.stream().map(QueueMetadata::hashRange).toArray(HashRange[]::new);
     slotsInHashOrder =
         Arrays.stream(openSlots.slots)

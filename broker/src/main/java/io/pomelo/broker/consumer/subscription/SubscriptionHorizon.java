@@ -43,6 +43,14 @@ public final class SubscriptionHorizon {
   private static final long ROUND_TIMEOUT_MS = 1000;
 
   private static final long FALLBACK_DELAY_MS = 250;
+
+  /**
+   * With more groups than this, each further one postpones the fallback. Its requests grow with the
+   * square of their count, and would otherwise keep a slow controller from recovering.
+   */
+  private static final int MAX_GROUPS_WITHOUT_BACKOFF = 24;
+
+  private static final long BACKOFF_PER_GROUP_MS = 40;
   private static final long REPORT_DELAY_MS = 30_000;
 
   private final BrokerContext context;
@@ -58,6 +66,10 @@ public final class SubscriptionHorizon {
   private boolean isControllerUnreachable;
   private long leadershipStartMs;
   private long nextRoundMs;
+
+  /** The time of the last answer of the controller, fallback or election. */
+  private long backoffStartMs;
+
   private ClusterMetadata listedMetadata = ClusterMetadata.EMPTY;
   private Set<Integer> otherGroupIds = Set.of();
 
@@ -121,6 +133,7 @@ public final class SubscriptionHorizon {
   void onLeadershipGained() {
     leadershipStartMs = context.clock().getMonotonicMs();
     nextRoundMs = leadershipStartMs;
+    backoffStartMs = leadershipStartMs;
   }
 
   void onLeadershipLost() {
@@ -229,7 +242,7 @@ public final class SubscriptionHorizon {
     }
 
     void startRound() {
-      if (isLegacy || isControllerUnreachable) {
+      if (isLegacy || (isControllerUnreachable && hasBackoffEnded(startMs))) {
         askGroups();
       }
       if (!isLegacy) {
@@ -239,6 +252,9 @@ public final class SubscriptionHorizon {
               isAwaitingController = false;
               isControllerUnreachable = version.isEmpty();
               controllerVersion = version;
+              if (version.isPresent()) {
+                backoffStartMs = context.clock().getMonotonicMs();
+              }
             });
       }
     }
@@ -251,7 +267,9 @@ public final class SubscriptionHorizon {
       if (controllerVersion.isPresent()) {
         return false;
       }
-      if (!hasAskedGroups && (!isAwaitingController || nowMs - startMs >= FALLBACK_DELAY_MS)) {
+      if (!hasAskedGroups
+          && (!isAwaitingController || nowMs - startMs >= FALLBACK_DELAY_MS)
+          && hasBackoffEnded(nowMs)) {
         askGroups();
       }
       return hasAskedGroups
@@ -290,8 +308,16 @@ public final class SubscriptionHorizon {
       return version.isPresent() && version.getAsLong() <= getTable().version();
     }
 
+    /** A periodic round waits longer, so that it does not postpone one that an expiry awaits. */
+    private boolean hasBackoffEnded(long nowMs) {
+      long backoffMs =
+          (listOtherGroupIds().size() - MAX_GROUPS_WITHOUT_BACKOFF) * BACKOFF_PER_GROUP_MS;
+      return nowMs - backoffStartMs >= (continuations.isEmpty() ? 2 * backoffMs : backoffMs);
+    }
+
     private void askGroups() {
       hasAskedGroups = true;
+      backoffStartMs = context.clock().getMonotonicMs();
       for (int groupId : listOtherGroupIds()) {
         awaitedGroupCount++;
         if (isLegacy) {

@@ -91,7 +91,7 @@ public final class AttemptHistory implements BrokerComponent {
             ErrorCode.ATTEMPT_WITHDRAWN,
             new ReportHandler());
     restoreState(checkpoint);
-    queues.addDeletionListener(this::removeTopic);
+    queues.getListeners().addDeletionListener(this::removeTopic);
     context
         .memory()
         .registerRecount(
@@ -141,6 +141,10 @@ public final class AttemptHistory implements BrokerComponent {
     if (isTransactional && attempt.bornAtMs() >= stored.bornAtMs()) {
       // Check immunity must cover the local transaction, which starts after the last attempt.
       transactions.restartAge(moves.findPosition(stored), timestampMs);
+      if (context.log().getFormatVersion() >= FormatVersion.V4) {
+        // A late attempt from between the two would otherwise roll the transaction back.
+        calls.setBornAtMs(Objects.requireNonNull(attempt.callId()), attempt.bornAtMs());
+      }
     }
     if (isTransactional && !attempt.isTracked()) {
       // Its node acknowledges it without a report.
@@ -170,12 +174,17 @@ public final class AttemptHistory implements BrokerComponent {
     return attempt.identity() != null && fences.isFenced(attempt.identity(), attempt.bornAtMs());
   }
 
+  /** Makes the attempts that are pipelined behind this one overtaken too. */
+  public void addOvertakenAttempt(SendAttempt attempt) {
+    order.addOvertakenAttempt(attempt);
+  }
+
   /** Returns whether the client may have given up the attempt, and continued with another. */
   public boolean isOvertaken(SendAttempt attempt, long timestampMs) {
     if (order.isOvertaken(attempt, timestampMs)) {
       return true;
     }
-    if (attempt.tracking() != SendAttempt.Tracking.TRACKED) {
+    if (!attempt.isVerifiable()) {
       return false;
     }
     StoredCalls.Entry equalCall = attempt.hasGeneratedId() ? null : findCall(attempt);
@@ -377,7 +386,7 @@ public final class AttemptHistory implements BrokerComponent {
           TRACKING_SECTION,
           List.of(
               calls.captureRoutingKeys(),
-              order.captureEvictions(),
+              order.captureTracking(),
               timers.captureState(),
               fences.captureState(),
               halves.captureState()));
@@ -397,7 +406,7 @@ public final class AttemptHistory implements BrokerComponent {
     ByteBuf tracking = checkpoint.getSection(TRACKING_SECTION);
     if (tracking != null) {
       calls.restoreRoutingKeys(tracking);
-      order.restoreEvictions(tracking);
+      order.restoreTracking(tracking);
       timers.restoreState(tracking);
       fences.restoreState(tracking);
       halves.restoreState(tracking);

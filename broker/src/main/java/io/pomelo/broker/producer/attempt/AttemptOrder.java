@@ -6,10 +6,12 @@ import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.protocol.producer.SendAttempt.Timing;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,12 @@ final class AttemptOrder {
   private final SequencedMap<Long, LatestAttempt> evictedScopesByClientId = new LinkedHashMap<>();
 
   /**
+   * The pairs of a connection and an order scope whose latest attempt was overtaken, the oldest
+   * first. It is empty below format version 4.
+   */
+  private final SequencedSet<Long> overtakenPipelineIds = new LinkedHashSet<>();
+
+  /**
    * Returns whether a send is stored that the client started after the attempt's timeout. The same
    * connection or a higher request id shows that the client has set its clock back instead.
    */
@@ -70,6 +78,10 @@ final class AttemptOrder {
     if (timing.orderScopeId() == Timing.NO_ORDER_SCOPE
         || attempt.tracking() == SendAttempt.Tracking.VERIFIED) {
       return false;
+    }
+    if (attempt.tracking() == SendAttempt.Tracking.PIPELINED
+        && overtakenPipelineIds.contains(computePipelineId(timing))) {
+      return true;
     }
     LatestAttempt latest = attemptsByOrderScopeId.get(timing.orderScopeId());
     return attempt.isTracked()
@@ -87,6 +99,24 @@ final class AttemptOrder {
         && attempt.timing().requestId() - latest.timing().requestId() <= 0;
   }
 
+  void addOvertakenAttempt(SendAttempt attempt) {
+    if (attempt.isVerifiable() && attempt.getOrderScopeId() != Timing.NO_ORDER_SCOPE) {
+      addOvertakenPipeline(computePipelineId(Objects.requireNonNull(attempt.timing())));
+    }
+  }
+
+  private void addOvertakenPipeline(long pipelineId) {
+    overtakenPipelineIds.addLast(pipelineId);
+    if (overtakenPipelineIds.size() > MAX_ENTRIES) {
+      overtakenPipelineIds.removeFirst();
+    }
+  }
+
+  /** An order scope's id is a hash, so sums with the small connection ids rarely collide. */
+  private static long computePipelineId(Timing timing) {
+    return timing.orderScopeId() + timing.connectionId();
+  }
+
   void addAttempt(SendAttempt attempt, long timestampMs) {
     Timing timing = attempt.timing();
     if (timing == null) {
@@ -95,6 +125,9 @@ final class AttemptOrder {
     LatestAttempt current = new LatestAttempt(timing, attempt.bornAtMs(), timestampMs);
     updateLatestAttempt(attemptsByClientId, timing.clientId(), current);
     if (timing.orderScopeId() != Timing.NO_ORDER_SCOPE) {
+      if (!overtakenPipelineIds.isEmpty()) {
+        overtakenPipelineIds.remove(computePipelineId(timing));
+      }
       LatestAttempt evicted =
           updateLatestAttempt(attemptsByOrderScopeId, timing.orderScopeId(), current);
       if (evicted != null && attempt.isTracked()) {
@@ -123,13 +156,19 @@ final class AttemptOrder {
         .forEach(attempt -> attemptsByOrderScopeId.put(attempt.timing().orderScopeId(), attempt));
   }
 
-  Encodable captureEvictions() {
+  /** Captures the tables that format version 4 adds. */
+  Encodable captureTracking() {
     List<LatestAttempt> evictedScopes = List.copyOf(evictedScopesByClientId.values());
-    return target -> Wire.writeList(target, evictedScopes);
+    List<Long> pipelineIds = List.copyOf(overtakenPipelineIds);
+    return target -> {
+      Wire.writeList(target, evictedScopes);
+      Wire.writeList(target, pipelineIds, ByteBuf::writeLong);
+    };
   }
 
-  void restoreEvictions(ByteBuf source) {
+  void restoreTracking(ByteBuf source) {
     restoreClients(source, evictedScopesByClientId);
+    overtakenPipelineIds.addAll(Wire.readList(source, ByteBuf::readLong));
   }
 
   /** Writes the entries that can still show an attempt to be overtaken. They belong to no shard. */
@@ -142,6 +181,7 @@ final class AttemptOrder {
               .filter(attempt -> timestampMs - attempt.storedAtMs() < CLIENT_RETENTION_MS)
               .toList());
     }
+    Wire.writeList(target, overtakenPipelineIds, ByteBuf::writeLong);
   }
 
   void importState(ByteBuf source) {
@@ -157,6 +197,7 @@ final class AttemptOrder {
         mergeAttempt(evictedScopesByClientId, evicted.timing().clientId(), evicted);
       }
     }
+    Wire.readList(source, ByteBuf::readLong).forEach(this::addOvertakenPipeline);
   }
 
   /**

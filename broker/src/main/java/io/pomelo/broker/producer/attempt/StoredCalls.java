@@ -99,6 +99,11 @@ final class StoredCalls {
     rowOffsets.put(getRowKey(offset), offset);
   }
 
+  /** Call this only for a call that {@link #findCall} has found. */
+  void setBornAtMs(UUID callId, long bornAtMs) {
+    rows[(int) rowOffsets.get(callId.getMostSignificantBits() & Long.MAX_VALUE) + 4] = bornAtMs;
+  }
+
   private long getRowKey(int offset) {
     return rows[offset] & Long.MAX_VALUE;
   }

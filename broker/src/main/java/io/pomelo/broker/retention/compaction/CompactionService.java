@@ -73,6 +73,10 @@ public final class CompactionService implements BrokerComponent {
   private final CompactionThrottle throttle;
 
   private @Nullable CompactionPass pass;
+
+  /** The previous pass, if the next one may continue its prefix. */
+  private @Nullable CompactionPass unfinishedPass;
+
   private long passStartMs;
   private long passEndMs;
   private long retryDelayMs;
@@ -193,11 +197,17 @@ public final class CompactionService implements BrokerComponent {
     followsDeletion = false;
     DiskPolicy.CompactionLevel level =
         DiskPolicy.findCompactionLevel(
-            meter.getRetainedShare(), nowMs - releaseTimeMs < RECENT_RELEASE_MS);
+            diskUsage.getProjectedShare(), nowMs - releaseTimeMs < RECENT_RELEASE_MS);
     long appliedPosition = context.dispatcher().getCommandPosition();
+    if (level == null) {
+      unfinishedPass = null;
+      diskUsage.endCopy();
+    }
     if (level != null) {
       startPass(
-          Math.max(requiredPosition, diskUsage.getSearchEndPosition()), level.copyCost(), nowMs);
+          Math.max(requiredPosition, diskUsage.getCompactionEndPosition()),
+          level.copyCost(),
+          nowMs);
     } else if (requiredPosition > startPosition && nowMs >= nextRequiredPassMs) {
       nextRequiredPassMs = nowMs + requiredDelayMs;
       requiredDelayMs = Math.clamp(2 * requiredDelayMs, CHECK_INTERVAL_MS, MAX_REQUIRED_DELAY_MS);
@@ -217,9 +227,6 @@ public final class CompactionService implements BrokerComponent {
         && nowMs - passEndMs >= MAINTENANCE_DELAY_FACTOR * computeDelayMs()) {
       maintainedPosition = appliedPosition;
       startPass(startPosition, DiskPolicy.BASE_COPY_COST, nowMs);
-    }
-    if (level == null) {
-      diskUsage.endCopy();
     }
   }
 
@@ -247,14 +254,16 @@ public final class CompactionService implements BrokerComponent {
     CompactionPolicy policy =
         requiredPosition > releasedPosition ? CompactionPolicy.IMMEDIATE : throttle;
     pass =
-        new CompactionPass(store, goal, policy, liveRecords::scanReferences, context.executors());
+        new CompactionPass(
+            store, goal, policy, liveRecords::scanReferences, context.executors(), unfinishedPass);
     passStartMs = nowMs;
   }
 
   private void finishPass(long nowMs) {
+    boolean hasChanged = store.needsCheckpoint();
+    unfinishedPass = hasChanged ? pass : null;
     pass = null;
     passEndMs = nowMs;
-    boolean hasChanged = store.needsCheckpoint();
     retryDelayMs = hasChanged ? 0 : computeDelayMs();
     if (hasChanged) {
       // The limits of one pass may have left work for the next.

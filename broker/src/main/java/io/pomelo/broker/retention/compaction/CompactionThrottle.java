@@ -96,7 +96,7 @@ final class CompactionThrottle implements CompactionPolicy {
   }
 
   private double getSlack() {
-    return DiskPolicy.computeCompactionSlack(diskUsage.getMeter().getRetainedShare());
+    return DiskPolicy.computeCompactionSlack(diskUsage.getProjectedShare());
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.storage.compaction.CompactedStore;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.log.LogRetention;
+import java.util.function.LongSupplier;
 
 /**
  * Measures this replica's files. <i>Used</i> bytes are on disk now. <i>Retained</i> bytes remain
@@ -21,6 +22,7 @@ public final class DiskMeter {
   private final CompactedStore compacted;
   private final LiveRecords liveRecords;
   private final long budgetBytes;
+  private LongSupplier keyIndexSize = () -> 0;
 
   public DiskMeter(
       BrokerContext context, QueueTable queues, TimerService timers, LiveRecords liveRecords) {
@@ -31,6 +33,11 @@ public final class DiskMeter {
     compacted = liveRecords.getCompactedStore();
     this.liveRecords = liveRecords;
     budgetBytes = context.options().diskBudgetBytes();
+  }
+
+  /** {@code size} returns the bytes of the key index on the disk. */
+  public void setKeyIndexSize(LongSupplier size) {
+    keyIndexSize = size;
   }
 
   public long getBudgetBytes() {
@@ -108,6 +115,7 @@ public final class DiskMeter {
         + log.getSpareBytes()
         + replica.getCheckpointBytes()
         + indexes.getDiskBytes()
+        + keyIndexSize.getAsLong()
         + timers.getDiskBytes()
         + compacted.getDiskBytes();
   }

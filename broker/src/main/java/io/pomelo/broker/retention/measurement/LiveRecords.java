@@ -62,11 +62,13 @@ public final class LiveRecords {
   /** {@code listener} receives the bytes that the topic has received since this replica's start. */
   public void addDeletionListener(LongConsumer listener) {
     long[] reportedBytes = {queues.getTotalDeletedBytes()};
-    queues.addDeletionListener(
-        _ -> {
-          listener.accept(queues.getTotalDeletedBytes() - reportedBytes[0]);
-          reportedBytes[0] = queues.getTotalDeletedBytes();
-        });
+    queues
+        .getListeners()
+        .addDeletionListener(
+            _ -> {
+              listener.accept(queues.getTotalDeletedBytes() - reportedBytes[0]);
+              reportedBytes[0] = queues.getTotalDeletedBytes();
+            });
   }
 
   public CompactedStore getCompactedStore() {

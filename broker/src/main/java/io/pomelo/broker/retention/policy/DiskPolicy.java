@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Every threshold on a replica's disk use, as pure functions. Each row of the decision table takes
  * effect above its share of the capacity, or of the budget where it says so. {@link
- * io.pomelo.broker.retention.measurement.DiskMeter} defines the measures.
+ * io.pomelo.broker.retention.measurement.DiskMeter} defines the measures. For compaction, the
+ * retained bytes include {@link #estimateGrowthDuringCopy}.
  *
  * <pre>
  * Measure   Share       Condition                  Decision
@@ -61,6 +62,9 @@ public final class DiskPolicy {
 
   /** In a shortage, retired index and schedule files of this share are worth two checkpoints. */
   private static final double MIN_PROTECTED_SHARE = 0.01;
+
+  /** The rate at which compaction is assumed to copy timers, with its scans. */
+  private static final double COPIED_TIMERS_PER_SECOND = 200_000;
 
   /**
    * Above {@code retainedShare} of the capacity, copying one byte must free {@code copyCost} bytes.
@@ -151,6 +155,17 @@ public final class DiskPolicy {
    */
   public static long computeOutageSpaceBytes(long retainedBytes, long capacityBytes) {
     return computeBytes(capacityBytes, OUTAGE_SHARE) - retainedBytes;
+  }
+
+  /**
+   * Returns how much the log grows while {@code timerCount} pending timers are copied out of it.
+   * The count includes timers that are already compacted, so {@code retainedLogBytes} bounds the
+   * result.
+   */
+  public static long estimateGrowthDuringCopy(
+      long timerCount, long retainedLogBytes, double logBytesPerSecond) {
+    double copySeconds = (double) timerCount / COPIED_TIMERS_PER_SECOND;
+    return Math.min(retainedLogBytes, (long) (copySeconds * logBytesPerSecond));
   }
 
   /** Returns null if the disk needs no compaction. */

@@ -5,6 +5,7 @@ import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.measurement.DiskMeter;
 import io.pomelo.broker.retention.measurement.GroupCapacity;
 import io.pomelo.broker.retention.measurement.LiveRecords;
+import io.pomelo.broker.retention.measurement.LogGrowthMeter;
 import io.pomelo.broker.retention.policy.DiskPolicy;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.protocol.Clock;
@@ -39,6 +40,7 @@ public final class DiskUsage {
   private final TimerService timers;
   private final DiskMeter meter;
   private final GroupCapacity groupCapacity;
+  private final LogGrowthMeter logGrowth;
 
   /** The value of {@link DiskMeter#getCopiedBytes} at which the running copy ends. */
   private long copyEndBytes;
@@ -59,6 +61,7 @@ public final class DiskUsage {
     this.timers = timers;
     meter = new DiskMeter(context, queues, timers, liveRecords);
     groupCapacity = new GroupCapacity(replica, meter.getBudgetBytes());
+    logGrowth = new LogGrowthMeter(log.getEndPosition(), clock.getMonotonicMs());
   }
 
   /** {@code source} returns why messages cannot leave for the object store, or null. */
@@ -82,6 +85,7 @@ public final class DiskUsage {
         capacityBytes,
         DiskPolicy.computeHeadroomBytes(usedBytes, capacityBytes) < 0,
         clock.getMonotonicMs());
+    logGrowth.recordEndPosition(log.getEndPosition(), clock.getMonotonicMs());
   }
 
   public DiskStatus createStatus(boolean isCompacting) {
@@ -163,10 +167,35 @@ public final class DiskUsage {
     return DiskPolicy.computeNormalExcessBytes(groupCapacity.getCapacityBytes());
   }
 
-  /** Returns the position below which expiry and compaction search for space. */
+  /** Returns the position below which expiry searches for space. */
   public long getSearchEndPosition() {
+    return findSearchEnd(meter.getRetainedBytes());
+  }
+
+  /** Returns the position below which compaction searches for space. */
+  public long getCompactionEndPosition() {
+    return findSearchEnd(estimateProjectedBytes());
+  }
+
+  /**
+   * Returns the retained share of the capacity at the end of a copy of the pending timers that
+   * starts now. Such a copy may take minutes, and frees nothing before its end.
+   */
+  public double getProjectedShare() {
+    return (double) estimateProjectedBytes() / Math.max(1, meter.getCapacityBytes());
+  }
+
+  private long estimateProjectedBytes() {
+    return meter.getRetainedBytes()
+        + DiskPolicy.estimateGrowthDuringCopy(
+            timers.getPendingCount(),
+            log.getEndPosition() - meter.getRetainedStartPosition(),
+            logGrowth.getBytesPerSecond());
+  }
+
+  private long findSearchEnd(long retainedBytes) {
     return meter.findPrefixEnd(
-        DiskPolicy.computeSearchedBytes(meter.getRetainedBytes(), meter.getCapacityBytes()));
+        DiskPolicy.computeSearchedBytes(retainedBytes, meter.getCapacityBytes()));
   }
 
   /**

@@ -19,6 +19,7 @@ import io.pomelo.broker.consumer.state.TopicQueues;
 import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.broker.core.ShardFreeze;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.QueueAssignment;
@@ -237,7 +238,7 @@ class AssignmentTest {
         subscription.addMember(
             new Member(i + 1, Math.floorMod(i - groupId, memberCount), group, 0));
       }
-      new QueueAssigner(_ -> false, new ShardFreeze(), (_, _) -> false)
+      new QueueAssigner(_ -> false, new ShardFreeze(), () -> FormatVersion.CURRENT, (_, _) -> false)
           .rebalanceQueues(subscription);
       for (Member member : subscription.getMembers()) {
         queueCounts[(int) member.getMemberId()] +=

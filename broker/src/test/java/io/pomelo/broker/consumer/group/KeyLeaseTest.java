@@ -253,7 +253,7 @@ class KeyLeaseTest {
 
     assertThat(
             Stream.of(0, CHILD_ID)
-                .map(queueId -> fixture.getBroker().getQueues().getAncestry(queueId)))
+                .map(queueId -> fixture.getBroker().getQueues().getEpochs().getAncestry(queueId)))
         .containsExactly(
             new QueueAncestry(QueueAncestry.NO_PARENT, 0, 10), new QueueAncestry(0, 10, 0));
   }

@@ -209,6 +209,29 @@ class AttemptTrackingTest {
   }
 
   @Test
+  void attemptThatIsPipelinedBehindAnOvertakenOneIsRefusedUntilThatIsStored() {
+    TestMessage message = TestMessage.of(topic, "order-1", "plain");
+    SendAttempt pipelined = createScopedAttempt(100, 1, 10_600, Tracking.PIPELINED);
+    node.sendAttempt(message, createScopedAttempt(100, 2, 10_500, Tracking.TRACKED));
+    node.sendAttempt(message, createScopedAttempt(100, 1, 10_000, Tracking.TRACKED));
+    restartFromCheckpoint();
+
+    assertThat(listErrorCodes(node.sendAttempt(message, pipelined)))
+        .containsExactly(ErrorCode.ATTEMPT_OVERTAKEN);
+    assertThat(
+            node.sendAttempts(
+                    Collections.nCopies(4, message),
+                    List.of(
+                        createScopedAttempt(200, 1, 10_550, Tracking.PIPELINED),
+                        createScopedAttempt(100, 2, 10_550, Tracking.PIPELINED),
+                        createScopedAttempt(100, 1, 10_000, Tracking.VERIFIED),
+                        pipelined))
+                .rejections())
+        .as("another scope, another connection, the verified attempt and its successor")
+        .isEmpty();
+  }
+
+  @Test
   void halfMessageIsRolledBackOnlyIfItIsNeverAcknowledged() {
     long abandonedId = prepareAttempt(10, false, Tracking.TRACKED).firstRecordPosition();
     long retryId = prepareAttempt(20, false, Tracking.TRACKED).firstRecordPosition();
@@ -281,6 +304,19 @@ class AttemptTrackingTest {
     assertThat(listErrorCodes(prepareAttempt(20, true, Tracking.NONE)))
         .containsExactly(ErrorCode.ALREADY_STORED);
     fixture.advanceMs(4000);
+
+    assertThat(fixture.newProducer("shop").commit(transactionId)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void lateAttemptDoesNotRollBackTheTransactionThatALaterOneShares() {
+    long transactionId = prepareAttempt(10, true, Tracking.NONE).firstRecordPosition();
+    assertThat(listErrorCodes(prepareAttempt(30, true, Tracking.NONE)))
+        .containsExactly(ErrorCode.ALREADY_STORED);
+    fixture.advanceMs(SendAttempt.MAX_SHARED_TRANSACTION_AGE_MS + 1);
+
+    assertThat(listErrorCodes(prepareAttempt(20, true, Tracking.TRACKED)))
+        .containsExactly(ErrorCode.ALREADY_STORED);
 
     assertThat(fixture.newProducer("shop").commit(transactionId)).isEqualTo(ErrorCode.NONE);
   }

@@ -66,6 +66,19 @@ class DiskPolicyTest {
         .isBetween(expectedBytes - 1, expectedBytes);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0, 20000, 70, 0",
+    "44000000, 20000, 0, 0",
+    "44000000, 20000, 70, 15400",
+    "44000000, 4000, 70, 4000"
+  })
+  void growthDuringACopyFollowsTheTimersUpToTheRetainedLog(
+      long timerCount, long logBytes, double bytesPerSecond, long expectedBytes) {
+    assertThat(DiskPolicy.estimateGrowthDuringCopy(timerCount, logBytes, bytesPerSecond))
+        .isEqualTo(expectedBytes);
+  }
+
   @Test
   void remainingSpaceEndsAtItsShare() {
     assertThat(DiskPolicy.computeExcessBytes(701, CAPACITY_BYTES)).isOne();

@@ -4,7 +4,7 @@ import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +25,9 @@ public record SubscribedTopic(
 
   /** Lists the groups that have queues of the topic, or will have. */
   public List<Integer> listGroupIds() {
-    return Stream.concat(metadata.listGroupIds().stream(), targetGroupIds.stream())
-        .distinct()
-        .sorted()
-        .toList();
+    Set<Integer> groupIds = new TreeSet<>(metadata.listGroupIds());
+    groupIds.addAll(targetGroupIds);
+    return List.copyOf(groupIds);
   }
 
   /** A restore returns to an earlier layout version, and a handover may keep the version. */

@@ -2,6 +2,7 @@ package io.pomelo.client.consumer.origin;
 
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.protocol.inspection.HandlerFailure;
+import io.pomelo.protocol.record.LookupKeys;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -34,7 +35,7 @@ public record MessageOrigin(
   public static final String TOPIC = PREFIX + "topic";
 
   /** The native id of the original. Every kind of consumer writes it into its copies. */
-  public static final String MESSAGE_ID = PREFIX + "message_id";
+  public static final String MESSAGE_ID = LookupKeys.ORIGIN_ID_NAME;
 
   /** The index of the original's queue, which orders the messages without a key. */
   public static final String QUEUE_INDEX = PREFIX + "queue";

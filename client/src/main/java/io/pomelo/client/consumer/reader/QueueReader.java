@@ -17,6 +17,7 @@ import io.pomelo.client.consumer.source.TopicSet;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
 import io.pomelo.protocol.consumer.FetchRequest;
@@ -28,7 +29,6 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.UnconvertedQueues;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,7 +49,7 @@ public final class QueueReader implements MessageSource {
   private static final Duration DESCRIBE_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAX_DESCRIBE_PAUSE = Duration.ofSeconds(2);
   private static final Duration UNLIMITED_LEASE = Duration.ofNanos(Long.MAX_VALUE / 2);
-  private static final int MAX_FETCHES_IN_FLIGHT = 8;
+  private static final int MAX_FETCHES_IN_FLIGHT = 16;
   private static final int MAX_FETCH_BYTES = 512 << 10;
 
   private final ConsumerContext context;
@@ -65,7 +65,7 @@ public final class QueueReader implements MessageSource {
   /** The known end offset of each queue that is in {@link #unreadQueues} or being fetched. */
   private final Map<OwnedQueue, Long> endOffsetsByQueue = new HashMap<>();
 
-  private final ArrayDeque<OwnedQueue> unreadQueues = new ArrayDeque<>();
+  private final UnreadQueues unreadQueues = new UnreadQueues();
 
   /** The responses whose metadata version the consumer is still loading. */
   private final Map<SubscribedTopic, DescribeQueuesResponse> unverifiedDescriptions =
@@ -284,6 +284,7 @@ public final class QueueReader implements MessageSource {
 
   private void updateQueue(SubscribedTopic topic, QueueDescription description) {
     OwnedQueue queue = queues.findQueue(description.queueId());
+    boolean isNew = queue == null;
     if (queue == null) {
       if (!topic.hasQueue(queues.getGroupId(), description.queueId())) {
         return;
@@ -297,7 +298,11 @@ public final class QueueReader implements MessageSource {
     if (queue.isReadable()
         && queue.getNextOffset() < description.endOffset()
         && endOffsetsByQueue.put(queue, description.endOffset()) == null) {
-      unreadQueues.add(queue);
+      if (isNew) {
+        unreadQueues.addNewQueue(queue);
+      } else {
+        unreadQueues.addQueue(queue, 0);
+      }
     }
   }
 
@@ -330,11 +335,12 @@ public final class QueueReader implements MessageSource {
     while (!unreadQueues.isEmpty()
         && fetchCount < MAX_FETCHES_IN_FLIGHT
         && (long) fetchCount * MAX_FETCH_BYTES < dispatcher.getBudget().getAvailableBytes()) {
-      OwnedQueue queue = unreadQueues.remove();
+      OwnedQueue queue = unreadQueues.removeQueue();
       fetchCount++;
       replicas.fetchEntries(
           FetchRequest.withoutGroup(queue.getQueueId(), queue.getNextOffset(), MAX_FETCH_BYTES)
-              .withHashRange(queue.getHashRange()),
+              .withHashRange(queue.getHashRange())
+              .withEpoch(FetchRequest.RANKED_EPOCH),
           buffer -> handleFetchResponse(queue, buffer));
     }
   }
@@ -342,6 +348,7 @@ public final class QueueReader implements MessageSource {
   /** After an empty response or a failure, the next description of the queue resumes it. */
   private void handleFetchResponse(OwnedQueue queue, ByteBuf buffer) {
     long previousOffset = queue.getNextOffset();
+    long rank = DeliveryEntries.readRank(buffer);
     // The first child of a split has the same queue id, and fewer keys.
     if (!queue.isRemoved()) {
       dispatcher.acceptEntries(buffer);
@@ -349,7 +356,7 @@ public final class QueueReader implements MessageSource {
     fetchCount--;
     if (previousOffset < queue.getNextOffset()
         && queue.getNextOffset() < endOffsetsByQueue.getOrDefault(queue, 0L)) {
-      unreadQueues.add(queue);
+      unreadQueues.addQueue(queue, rank);
     } else {
       endOffsetsByQueue.remove(queue);
     }

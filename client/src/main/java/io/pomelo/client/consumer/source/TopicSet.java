@@ -55,7 +55,8 @@ public final class TopicSet {
   }
 
   /**
-   * Adopts a layout and drops the queues that it lacks. Returns whether the group has new queues.
+   * Adopts a layout and drops the queues that it lacks. Returns whether the group has new queues,
+   * and may have had none of the topic before them.
    */
   public boolean updateTopic(SubscribedTopic topic) {
     int topicId = topic.metadata().topicId();
@@ -66,20 +67,25 @@ public final class TopicSet {
             ? topicsById.remove(topicId)
             : topicsById.put(topicId, topic);
     onTopicsChanged();
-    List<QueueRange> changedRanges =
-        new ArrayList<>(previous == null ? List.of() : previous.metadata().listRanges(groupId));
-    changedRanges.removeAll(Set.copyOf(ranges));
+    List<QueueRange> previousRanges =
+        previous == null ? List.of() : previous.metadata().listRanges(groupId);
+    if (ranges.equals(previousRanges)) {
+      return false;
+    }
+    List<QueueRange> changedRanges = new ArrayList<>(previousRanges);
+    boolean hasKeptRange = changedRanges.removeAll(Set.copyOf(ranges));
     QueueIdSet keptIds = new QueueIdSet(ranges.stream());
     List<OwnedQueue> departedQueues = queues.listQueues(topicId, changedRanges);
     departedQueues.removeIf(queue -> keptIds.containsQueue(queue.getQueueId()));
     departedQueues.forEach(queue -> queue.setKeyLeaseHolder(KeyLeaseHolder.PENDING));
     dispatcher.dropQueues(departedQueues);
-    return ranges.stream()
-        .anyMatch(
-            range ->
-                previous == null
-                    || range.openedVersion() > previous.metadata().layoutVersion()
-                    || !previous.hasQueue(groupId, range.firstQueueId()));
+    return !hasKeptRange
+        && ranges.stream()
+            .anyMatch(
+                range ->
+                    previous == null
+                        || range.openedVersion() > previous.metadata().layoutVersion()
+                        || !previous.hasQueue(groupId, range.firstQueueId()));
   }
 
   /** Forgets a deleted topic and drops its queues. */
