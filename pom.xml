@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.pomelo</groupId>
   <artifactId>pomelo-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>Pomelo Broker: a replicated message broker for order traffic</description>
 

@@ -81,22 +81,3 @@ nodes shared with the generator. The disks received 67 to 74 MiB/s. Each cell ha
 | Mean | 28.5 | 29.4 | 31.7 |
 
 Most runs of all three kinds missed the latency limits. The CPU time follows the steal time more than the observer.
-
-## Sizes and ages of topics
-
-A lag in messages does not say how late a consumer is, and no metric named a topic. The index has neither cumulative sizes nor times, a group can have 30,000 queues,
-and an old message may be in another group or in the object store. So each value is measured on demand, from a bounded sample. Only the chosen options were built, and their cost was not measured.
-
-| Value | Chosen | Rejected, and why |
-|---|---|---|
-| Rate | The sample of 256 messages a second that `topic describe` already used | A counter for each topic: work for every message, and the sum of the remaining topics would fall when the selection changes |
-| Size | The 8 longest queues' message counts, times the mean size of their newest 512 entries, scaled by all queues' offsets | The quotas' meter: it is exact, but first reads the whole index. A counter in apply: expiry is by position, and knows no sizes |
-| Oldest message | The first unexpired one of the same queues, through the reader of moves, which knows the original time wherever the message is | The timeline alone: its spans can cover minutes |
-| Lag | Every watermark whose entry is in memory, and of the others the 8 longest backlogs | All watermarks: one stopped group would cost 30,000 disk reads for each scrape. The record's own time: it is the producer's clock, and precedes a commit |
-| Labels | The 50 topics with the most offsets | The busiest: the selection would change with each scrape |
-
-With at most 8 queues of the topic in each group, which is the default, the ages are exact to about a second. A scrape starts measurements for at most a second, and keeps each for a minute.
-
-- **Wrong guess:** The estimate that a lag falls back to counted 900 of 600 messages after a split. Loading the exact counts can read a second's worth of the index for each queue, so only the first 8,192 inherited offsets are counted.
-- **Tests:** `TopicStatisticsScenarioTest` has a failover, a split, a move, expiry and 2,200 queues, and `MonitoringTest` has 30,000 queues. No test has an object store.
-- **Remaining:** The console, the dashboard and the alerts do not use these values.

@@ -7,7 +7,6 @@ and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads.
 
 | Case | State |
 |---|---|
-| A [split topic's size](bugs/topic-size-is-wrong-after-a-split.md) in `topic describe` and the metrics can be far off, even 0 | An expected failure; its file has a design |
 | [A search by `KEYS`](key-index.md) that is empty and incomplete, while the index is built or beyond its cap, reads as "no message" | An expected failure |
 | A member that joins, or a reset, during [`split-delay`](bugs/remoting-timers-late-after-rebalance.md) delays a queue | The first is an expected failure; the second is by reading |
 | A [failover](standby.md#remaining-work) can still lose a moved shard's consumed history if the source is short of disk space | No test |
@@ -121,7 +120,6 @@ Each has a test that is expected to fail, unless its row says otherwise.
 | [remoting-timers-late-after-rebalance](bugs/remoting-timers-late-after-rebalance.md) | Fixed by `split-delay`, except for a member that joins during it |
 | [upgrade-paused-old-reader-reorders-key](bugs/upgrade-paused-old-reader-reorders-key.md) | New in 0.4.0; its file has the proof |
 | [storage-compaction-copies-live-timers](bugs/storage-compaction-copies-live-timers.md) | Partly fixed; no expected-failure test |
-| [topic-size-is-wrong-after-a-split](bugs/topic-size-is-wrong-after-a-split.md) | New in 0.4.0; no attempt |
 | [stock-timers-late-around-moves](bugs/stock-timers-late-around-moves.md) | New in 0.4.0; no attempt, and no expected-failure test |
 | [remoting-pull-consumer-without-store-replays](bugs/remoting-pull-consumer-without-store-replays.md) | Its file has the proof |
 | [standby-fenced-name-server-keeps-clients](bugs/standby-fenced-name-server-keeps-clients.md) | Partly fixed; closing the port did not help |
@@ -225,7 +223,6 @@ In 0.4.0: [switchover-skipped-after-add-group](bugs/switchover-skipped-after-add
 [storage-snapshots-loop-on-a-full-disk](bugs/storage-snapshots-loop-on-a-full-disk.md),
 [growth-two-cuts-break-colocation](bugs/growth-two-cuts-break-colocation.md),
 [grpc-late-attempt-rolls-back-shared-transaction](bugs/grpc-late-attempt-rolls-back-shared-transaction.md),
-[pause-omits-a-later-retry-topic](bugs/pause-omits-a-later-retry-topic.md),
 [remoting-home-group-outage-stops-moved-queues](bugs/remoting-home-group-outage-stops-moved-queues.md),
 [standby-rejoin-resends-removed-groups-records](bugs/standby-rejoin-resends-removed-groups-records.md),
 [broker-election-restarts-silent-lease](bugs/broker-election-restarts-silent-lease.md),

@@ -1,13 +1,15 @@
 # A check of the last features of 0.4.0
 
+The pause of a subscription and the topic statistics, which this check covered, were never released, and have been removed.
+
 A model that wrote none of them ran the features since 416b3305 on real processes, with four cores of a busy machine. So it says nothing about speed or late timers.
 
 ## Findings
 
 | Finding | State |
 |---|---|
-| [A paused group received the retries of a new retry topic](bugs/pause-omits-a-later-retry-topic.md) | Fixed |
-| [A split topic's size can be far off](bugs/topic-size-is-wrong-after-a-split.md) | Open |
+| A paused group received the retries of a new retry topic | Fixed |
+| A split topic's size can be far off | Open |
 
 No run lost or reordered a message, and no search was incomplete without its mark.
 

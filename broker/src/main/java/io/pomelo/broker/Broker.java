@@ -22,7 +22,6 @@ import io.pomelo.broker.inspection.InspectionService;
 import io.pomelo.broker.inspection.KeyIndexService;
 import io.pomelo.broker.inspection.KeyUsageTracker;
 import io.pomelo.broker.inspection.LoadService;
-import io.pomelo.broker.inspection.TopicStatisticsService;
 import io.pomelo.broker.memory.MemoryBudgets;
 import io.pomelo.broker.migration.SealMigration;
 import io.pomelo.broker.move.ImportThrottle;
@@ -108,8 +107,6 @@ public final class Broker implements StateMachine, RequestHandler {
   private final DiskUsage diskUsage;
   private final CompactionService compaction;
   private final HistoryService history;
-  private final LoadService load;
-  private final TopicStatisticsService topicStatistics;
   private final ArchiveService archive;
   private final List<BrokerComponent> components;
   private final List<RepairableStore> stores;
@@ -204,9 +201,6 @@ public final class Broker implements StateMachine, RequestHandler {
             archive::isInUse,
             () ->
                 Math.min(timers.getLowestPendingPosition(), transactions.getLowestHeldPosition()));
-    load = new LoadService(context, queues, diskUsage, historyMeter);
-    topicStatistics =
-        new TopicStatisticsService(context, queues, consumers.getState(), history.getReader());
     migration =
         new SealMigration(
             context,
@@ -281,7 +275,7 @@ public final class Broker implements StateMachine, RequestHandler {
                 keyUsage),
             keyUsage,
             keyIndex,
-            load,
+            new LoadService(context, queues, diskUsage, historyMeter),
             consumers,
             new InspectionService(context, queues, timers, transactions, consumers, ownership),
             subscriptionMover,
@@ -349,14 +343,6 @@ public final class Broker implements StateMachine, RequestHandler {
   public void collectMetrics(List<MetricSample> samples) {
     diskUsage.collectMetrics(samples);
     components.forEach(component -> component.collectMetrics(samples));
-  }
-
-  public LoadService getLoad() {
-    return load;
-  }
-
-  public TopicStatisticsService getTopicStatistics() {
-    return topicStatistics;
   }
 
   public MemoryAccounting getMemory() {

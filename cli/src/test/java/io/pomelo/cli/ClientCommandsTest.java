@@ -117,9 +117,6 @@ class ClientCommandsTest extends ClusterTestBase {
     String group = "group-" + topic;
     runJson("consume", topic, "--group", group, "--count", "1");
     assertThat(getLag(group)).isEqualTo(2);
-    JsonNode statistics = runJson("topic", "describe", topic).get("statistics");
-    assertThat(statistics.get("message_count").asLong()).isEqualTo(3);
-    assertThat(statistics.get("lag_ms").asLong()).isPositive();
 
     runCommand("n\n", "dead-letter", "add", group, secondId).assertError(1, "not confirmed");
     runJson("dead-letter", "add", group, secondId, "--force");
@@ -141,13 +138,6 @@ class ClientCommandsTest extends ClusterTestBase {
     assertThat(getLag(group)).isEqualTo(2);
     runJson("consumer-group", "reset", group, "--topic", topic, "--to-time", "-1h", "--force");
     assertThat(getLag(group)).isEqualTo(3);
-
-    runJson("consumer-group", "pause", group, "--topic", topic);
-    assertThat(runJson("consumer-group", "describe", group).findValuesAsString("paused"))
-        .containsExactly("true");
-    assertThat(runJson("consumer-group", "resume", group).findValuesAsString("paused"))
-        .containsExactly("false");
-    runCommand("", "consumer-group", "pause", "missing").assertError(1, "has no subscription");
 
     assertThat(runCommand("", "consumer-group", "list").output()).contains(group);
     runJson("consumer-group", "delete", group, "--force");

@@ -2,7 +2,6 @@ package io.pomelo.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Inspects and changes the subscriptions of consumer groups. It is thread-safe. A method that is
@@ -43,19 +42,6 @@ public interface ConsumerGroupAdmin {
   void applyReset(ResetPlan plan);
 
   CompletableFuture<Void> applyResetAsync(ResetPlan plan);
-
-  /**
-   * Pauses or resumes the delivery to a group's consumers, which stay connected. Once a pause has
-   * returned, no native consumer starts a handler call, and no gRPC consumer is sent a message.
-   * Remoting consumers are sent none after one more second. It needs format version 4.
-   *
-   * @param topic null for all existing subscriptions of the group. Its retry topic, even a later
-   *     one, is paused with the last of its other topics, and resumed with any
-   */
-  void setPaused(String consumerGroup, @Nullable String topic, boolean isPaused);
-
-  CompletableFuture<Void> setPausedAsync(
-      String consumerGroup, @Nullable String topic, boolean isPaused);
 
   /**
    * Deletes a subscription, so that it no longer retains messages. It fails with

@@ -22,7 +22,7 @@ public interface DeadLetterAdmin {
      * The message is delivered again to this group only, as its original or as a copy in its key's
      * queue. A message with a key is refused if neither is possible: its original has expired or is
      * filtered and the group has consumers of release 0.3, or its topic drops backlog and the group
-     * is stopped or paused.
+     * is stopped.
      */
     REDELIVER,
     /**

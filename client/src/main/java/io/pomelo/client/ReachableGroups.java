@@ -1,11 +1,9 @@
 package io.pomelo.client;
 
 import io.pomelo.protocol.inspection.TimerCount;
-import io.pomelo.protocol.inspection.TopicStatistics;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -25,11 +23,6 @@ public interface ReachableGroups {
 
   /** Returns each queue's recent traffic, and the topic's hottest keys. */
   CompletableFuture<TopicLoad> describeLoadAsync(String topic);
-
-  /**
-   * Returns the topic's size, its oldest message and its lag, or nothing below format version 4.
-   */
-  CompletableFuture<Optional<TopicStatistics>> describeStatisticsAsync(String topic);
 
   CompletableFuture<List<SubscriptionTotals>> listSubscriptionsAsync();
 

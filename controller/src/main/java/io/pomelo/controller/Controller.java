@@ -36,13 +36,13 @@ import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.ChangeSettingsRequest;
 import io.pomelo.protocol.metadata.ChangeSubscriptionsRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.MetadataChangeResponse;
 import io.pomelo.protocol.metadata.MoveDeadLettersRequest;
 import io.pomelo.protocol.metadata.OperationRequest;
-import io.pomelo.protocol.metadata.PauseSubscriptionsRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.RebalanceRequest;
 import io.pomelo.protocol.metadata.RemoveSpareRequest;
@@ -270,7 +270,7 @@ public final class Controller implements StateMachine, RequestHandler {
           applyChange(
               decodeChange(FrameType.fromCode(commandType), body), proposer.takeRequest(position));
     }
-    if (log.getFormatVersion() >= FormatVersion.V4) {
+    if (log.getFormatVersion() >= FormatVersion.V5) {
       catalog.getRegistry().recordDepartures(previousTopology, getMetadata().getTopology());
     }
     watches.requestScan();
@@ -350,11 +350,15 @@ public final class Controller implements StateMachine, RequestHandler {
   }
 
   private void checkFormatSupport(String feature) {
-    if (log.getFormatVersion() < FormatVersion.V4) {
+    checkFormatSupport(feature, FormatVersion.V4);
+  }
+
+  private void checkFormatSupport(String feature, int formatVersion) {
+    if (log.getFormatVersion() < formatVersion) {
       throw new PomeloException(
           ErrorCode.UNSUPPORTED_REQUEST,
-          feature
-              + " needs format version 4 in the controller; finish the upgrade with 'pomelo cluster finalize-upgrade'");
+          "%s needs format version %d in the controller; finish the upgrade with 'pomelo cluster finalize-upgrade'"
+              .formatted(feature, formatVersion));
     }
   }
 
@@ -372,12 +376,11 @@ public final class Controller implements StateMachine, RequestHandler {
             && Objects.requireNonNullElse(alter.minRetentionMs(), 0L) > 0)) {
       checkMinRetentionSupport();
     }
-    if (change instanceof ChangeSettingsRequest) {
+    if (change instanceof ChangeSettingsRequest settings) {
       checkFormatSupport("a cluster setting");
-    }
-    if (change instanceof PauseSubscriptionsRequest) {
-      checkFormatSupport("a pause");
-      checkGroupsUpgraded("a pause");
+      for (String key : settings.valuesByKey().keySet()) {
+        checkFormatSupport(key, ClusterSetting.fromKey(key).getFirstFormatVersion());
+      }
     }
     if (change instanceof AddSpareRequest || change instanceof RemoveSpareRequest) {
       checkFormatSupport("a spare");
@@ -430,7 +433,7 @@ public final class Controller implements StateMachine, RequestHandler {
   private void applyShardStep(ShardStep step) {
     String refusal = null;
     try {
-      catalog.applyShardStep(step);
+      catalog.applyShardStep(step, log.getFormatVersion());
     } catch (PomeloException e) {
       refusal = e.getMessage();
     }
@@ -532,7 +535,6 @@ public final class Controller implements StateMachine, RequestHandler {
       case ADD_SPARE -> AddSpareRequest.decode(body);
       case REMOVE_SPARE -> RemoveSpareRequest.decode(body);
       case CHANGE_SETTINGS -> ChangeSettingsRequest.decode(body);
-      case PAUSE_SUBSCRIPTIONS -> PauseSubscriptionsRequest.decode(body);
       case ADD_GROUP -> AddGroupRequest.decode(body);
       case ABANDON_GROUPS -> AbandonGroupsRequest.decode(body);
       case REBALANCE -> RebalanceRequest.decode(body);

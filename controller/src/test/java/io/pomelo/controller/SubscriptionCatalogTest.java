@@ -43,7 +43,8 @@ class SubscriptionCatalogTest {
   void upgradeCluster() {
     catalog.applyChange(
         new CreateTopicRequest(new UUID(0, 1), "orders", 8, TopicConfig.DEFAULT), FormatVersion.V3);
-    catalog.applyShardStep(new ShardStep(ShardStep.Action.ENABLE_SHARDS, 0, 0, List.of()));
+    catalog.applyShardStep(
+        new ShardStep(ShardStep.Action.ENABLE_SHARDS, 0, 0, List.of()), FormatVersion.CURRENT);
   }
 
   @Test

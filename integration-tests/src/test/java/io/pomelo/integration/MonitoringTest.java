@@ -6,7 +6,6 @@ import static io.pomelo.integration.StuckOrderCluster.VISIBLE_MESSAGE_COUNT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import io.pomelo.client.Message;
@@ -74,17 +73,6 @@ class MonitoringTest {
         .isEqualTo(VISIBLE_MESSAGE_COUNT);
     assertThat(sumSeries(metrics, "pomelo_consumer_blocked_keys{consumer_group=\"stock\""))
         .isEqualTo(2);
-    double oldestAgeSeconds = sumSeries(metrics, "pomelo_topic_oldest_message_age_seconds{");
-    assertThat(sumSeries(metrics, "pomelo_consumer_lag_seconds{consumer_group=\"audit\""))
-        .isPositive()
-        .isCloseTo(oldestAgeSeconds, within(5.0));
-    assertThat(
-            sumSeries(metrics, "pomelo_topic_retained_bytes{")
-                / StuckOrderCluster.VISIBLE_MESSAGE_COUNT)
-        .isBetween(80.0, 250.0);
-    assertThat(metrics.lines().filter(line -> line.startsWith("pomelo_topic_messages_per_second{")))
-        .hasSize(51)
-        .anyMatch(line -> line.contains("topic=\"orders\""));
     assertThat(sumSeries(metrics, "pomelo_consumer_members{")).isEqualTo(1);
     assertThat(sumSeries(metrics, "pomelo_open_transactions{")).isEqualTo(1);
     assertThat(sumSeries(metrics, "pomelo_oldest_transaction_age_seconds{"))

@@ -17,10 +17,13 @@ public final class FormatVersion {
   /** Release 0.3.0. */
   public static final int V3 = 3;
 
+  /** Release 0.4.0. */
   public static final int V4 = 4;
 
+  public static final int V5 = 5;
+
   /** The highest version that this build supports. */
-  public static final int CURRENT = V4;
+  public static final int CURRENT = V5;
 
   /**
    * The lowest version at which a group serves. Data of an older one is opened and raised, and a

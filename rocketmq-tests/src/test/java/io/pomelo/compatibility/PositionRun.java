@@ -51,7 +51,6 @@ final class PositionRun implements AutoCloseable {
     SECOND_MEMBER,
     RESTART_MEMBER,
     RECONNECT,
-    PAUSE_GROUP,
     SPLIT,
     MOVE,
     KILL_LEADER,
@@ -146,7 +145,6 @@ final class PositionRun implements AutoCloseable {
           case SECOND_MEMBER -> tasks.add(() -> group.runSecondMember(Duration.ofSeconds(3)));
           case RESTART_MEMBER -> tasks.add(() -> restartMember(group));
           case RECONNECT -> tasks.add(() -> closeConnections(group));
-          case PAUSE_GROUP -> tasks.add(() -> pauseGroup(group));
           default -> {}
         }
       }
@@ -216,17 +214,6 @@ final class PositionRun implements AutoCloseable {
     } catch (PomeloException e) {
       log(group.name + " reset fails: " + e);
     }
-  }
-
-  private void pauseGroup(RecordedGroup group) throws InterruptedException {
-    setPaused(group, true);
-    Thread.sleep(MAX_EVENT_DELAY_MS);
-    setPaused(group, false);
-  }
-
-  private void setPaused(RecordedGroup group, boolean isPaused) {
-    Scenario.awaitAssertion(() -> admin.getConsumerGroups().setPaused(group.name, null, isPaused));
-    log(group.name + (isPaused ? " is paused" : " is resumed"));
   }
 
   /** No commit may return below the reset's offsets. */

@@ -1,11 +1,10 @@
 package io.pomelo.server;
 
-import io.pomelo.broker.Broker;
+import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.inspection.SubscriptionStatus;
-import io.pomelo.protocol.inspection.TopicStatistics;
 import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.raft.Replica;
 import io.pomelo.server.http.NodeInspector;
@@ -80,7 +79,7 @@ final class ReplicaThreadInspector implements NodeInspector {
     for (Cursor cursor = Cursor.START; cursor != null; ) {
       Cursor start = cursor;
       Optional<Page<SubscriptionStatus>> page =
-          queryIfLeader(broker -> broker.getConsumers().listSubscriptions(start));
+          queryIfLeader(consumers -> consumers.listSubscriptions(start));
       if (page.isEmpty()) {
         return List.of();
       }
@@ -92,37 +91,11 @@ final class ReplicaThreadInspector implements NodeInspector {
 
   @Override
   public Optional<Map<String, Long>> countUnresolvedDeadLetters() throws IOException {
-    return queryIfLeader(broker -> broker.getConsumers().countUnresolvedDeadLetters());
-  }
-
-  @Override
-  public Optional<Long> findLagMs(String consumerGroup, List<Integer> topicIds) throws IOException {
-    return queryIfLeader(broker -> broker.getTopicStatistics().findLagMs(consumerGroup, topicIds));
-  }
-
-  @Override
-  public Optional<TopicStatistics> measureTopic(int topicId) throws IOException {
-    return queryIfLeader(broker -> broker.getTopicStatistics().measureTopic(topicId));
-  }
-
-  @Override
-  public List<TopicRate> listTopicRates() throws IOException {
-    return queryIfLeader(broker -> CompletableFuture.completedFuture(listTopicRates(broker)))
-        .orElse(List.of());
-  }
-
-  private static List<TopicRate> listTopicRates(Broker broker) {
-    Map<String, Double> ratesByName = broker.getLoad().computeTopicRates();
-    return broker.getTopicStatistics().listTopicsBySize().stream()
-        .map(
-            topic ->
-                new TopicRate(
-                    topic.topicId(), topic.name(), ratesByName.getOrDefault(topic.name(), 0.0)))
-        .toList();
+    return queryIfLeader(ConsumerService::countUnresolvedDeadLetters);
   }
 
   /** Returns nothing on a follower, or if the query's reads of the indexes fail or time out. */
-  private <T> Optional<T> queryIfLeader(Function<Broker, CompletableFuture<T>> query)
+  private <T> Optional<T> queryIfLeader(Function<ConsumerService, CompletableFuture<T>> query)
       throws IOException {
     Optional<CompletableFuture<T>> result =
         runTask(
@@ -131,7 +104,7 @@ final class ReplicaThreadInspector implements NodeInspector {
                     .getReplicas()
                     .map(NodeReplicas::getBrokerReplica)
                     .filter(replica -> replica.isLeader())
-                    .map(replica -> query.apply(replica.getStateMachine())));
+                    .map(replica -> query.apply(replica.getStateMachine().getConsumers())));
     if (result.isEmpty()) {
       return Optional.empty();
     }
@@ -139,7 +112,7 @@ final class ReplicaThreadInspector implements NodeInspector {
       return Optional.of(
           Futures.awaitResult(result.get(), INDEX_READ_TIMEOUT, "a read of queue indexes"));
     } catch (IOException | PomeloException e) {
-      LOGGER.warn("The metrics omit consumer groups or topics: {}", e.getMessage());
+      LOGGER.warn("The metrics omit the consumer groups: {}", e.getMessage());
       return Optional.empty();
     }
   }

@@ -92,7 +92,7 @@ final class KeyIndexer {
 
   void poll() {
     if ((!usage.hasTopicWithKeys() && requestedTopicIds.isEmpty() && store.getDiskBytes() == 0)
-        || context.log().getFormatVersion() < FormatVersion.V4
+        || context.log().getFormatVersion() < FormatVersion.V5
         || !store.isWritable()) {
       return;
     }

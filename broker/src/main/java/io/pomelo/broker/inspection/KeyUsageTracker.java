@@ -43,7 +43,7 @@ public final class KeyUsageTracker implements BrokerComponent, MoveParticipant {
     usages =
         List.of(
             lookupKeys,
-            new Usage(checkpoint, "unique-key-usage", LookupKeys.HAS_UNIQUE_KEY, FormatVersion.V4));
+            new Usage(checkpoint, "unique-key-usage", LookupKeys.HAS_UNIQUE_KEY, FormatVersion.V5));
     context
         .dispatcher()
         .registerLeaderHandler(
@@ -109,6 +109,9 @@ public final class KeyUsageTracker implements BrokerComponent, MoveParticipant {
 
   @Override
   public List<byte[]> exportState(MovingShard shard) {
+    if (context.log().getFormatVersion() < FormatVersion.V5) {
+      return List.of();
+    }
     Set<Integer> topicIds = collectTopicIds(shard, MovingShard.Queue::sourceQueueId);
     ByteBuf part = Unpooled.buffer();
     usages.forEach(usage -> usage.describeTopics(topicIds::contains).encode(part));
@@ -117,6 +120,10 @@ public final class KeyUsageTracker implements BrokerComponent, MoveParticipant {
 
   @Override
   public void importState(MovingShard shard, List<byte[]> parts) {
+    // The rise to version 5 makes every topic untracked, including those of earlier imports.
+    if (context.log().getFormatVersion() < FormatVersion.V5) {
+      return;
+    }
     ByteBuf source = Unpooled.wrappedBuffer(parts.toArray(byte[][]::new));
     for (Usage usage : usages) {
       if (parts.isEmpty()) {

@@ -35,8 +35,6 @@ public final class LoadService implements BrokerComponent {
   private static final int HOT_KEY_COUNT = 10;
   private static final int MAX_STORED_SHARES = 1024;
 
-  private record Window(List<Sample> samples, long durationMs) {}
-
   private record KeyId(int queueId, long keyHash) {}
 
   /** The samples of one key. */
@@ -102,35 +100,21 @@ public final class LoadService implements BrokerComponent {
     epochsByShardId = epochs;
   }
 
-  /** Returns the messages per second of the topics with recent samples, by topic name. */
-  public Map<String, Double> computeTopicRates() {
-    Window window = selectWindow(DescribeLoadRequest.MAX_SAMPLE_COUNT);
-    return sumSamples(window.samples(), DescribeLoadRequest.ALL_TOPICS).stream()
-        .collect(
-            Collectors.groupingBy(
-                total -> total.topic.name(),
-                Collectors.summingDouble(
-                    total -> total.messageCount * 1000.0 / window.durationMs())));
-  }
-
-  private Window selectWindow(int maxSampleCount) {
+  private void handleDescribe(Request request, DescribeLoadRequest query) {
     long nowMs = context.clock().getWallTimeMs();
     long startMs = Math.max(ownerChangeMs, nowMs - MAX_WINDOW_MS);
-    List<Sample> samples = queues.getSampler().listSamples(startMs, maxSampleCount);
-    long firstMs = samples.size() == maxSampleCount ? samples.getLast().timestampMs() : startMs;
-    return new Window(samples, Math.max(1, nowMs - firstMs));
-  }
-
-  private void handleDescribe(Request request, DescribeLoadRequest query) {
     int maxCount = Math.clamp(query.maxSampleCount(), 1, DescribeLoadRequest.MAX_SAMPLE_COUNT);
-    Window window = selectWindow(maxCount);
-    List<KeyTotal> totals = sumSamples(window.samples(), query.topicId());
+    List<Sample> samples = queues.getSampler().listSamples(startMs, maxCount);
+    long windowMs =
+        Math.max(
+            1, nowMs - (samples.size() == maxCount ? samples.getLast().timestampMs() : startMs));
+    List<KeyTotal> totals = sumSamples(samples, query.topicId());
     Runnable response =
         () ->
             request.sendResponse(
                 new GroupLoad(
-                    window.durationMs(),
-                    window.samples().size(),
+                    windowMs,
+                    samples.size(),
                     diskUsage.getRetainedBytes(),
                     diskUsage.getGroupCapacityBytes(),
                     totals.stream().map(this::describeKey).toList(),

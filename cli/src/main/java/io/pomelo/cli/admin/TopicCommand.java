@@ -2,32 +2,25 @@ package io.pomelo.cli.admin;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.pomelo.cli.common.ClientOptions;
-import io.pomelo.cli.common.CommandFailedException;
 import io.pomelo.cli.common.ForceOption;
 import io.pomelo.cli.common.OutputOption;
 import io.pomelo.cli.common.SizeConverter;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.PomeloClient;
-import io.pomelo.client.ReachableGroups;
 import io.pomelo.client.TopicLoad;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.admin.ClusterAdminClient;
 import io.pomelo.connector.cluster.TopicNamespaces;
-import io.pomelo.protocol.inspection.TopicStatistics;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -150,10 +143,7 @@ public final class TopicCommand {
   }
 
   record TopicDescription(
-      @JsonUnwrapped TopicRow topic,
-      @Nullable TopicStatistics statistics,
-      List<QueueRow> queues,
-      List<TopicLoad.KeyRate> hottestKeys) {}
+      @JsonUnwrapped TopicRow topic, List<QueueRow> queues, List<TopicLoad.KeyRate> hottestKeys) {}
 
   record Deletion(String name, String status) {}
 
@@ -189,29 +179,14 @@ public final class TopicCommand {
 
   @Command(
       name = "describe",
-      description =
-          "Show a topic's settings, size and lag, its queues with their rates, and its hottest keys.")
+      description = "Show a topic's settings, its queues with their rates, and its hottest keys.")
   void describeTopic(
       @Parameters(paramLabel = "NAME") String name,
       @Mixin ClientOptions clientOptions,
       @Mixin OutputOption output) {
     try (PomeloClient client = clientOptions.openClient()) {
       TopicMetadata topic = client.newAdminClient().describeTopic(name);
-      CompletableFuture<ReachableGroups> groups =
-          client.newAdminClient().findReachableGroupsAsync();
-      TopicLoad load =
-          awaitOptional(
-                  groups.thenCompose(reachable -> reachable.describeLoadAsync(name)),
-                  "rates",
-                  output)
-              .orElse(new TopicLoad(List.of(), List.of()));
-      TopicStatistics statistics =
-          awaitOptional(
-                  groups.thenCompose(reachable -> loadStatistics(reachable, topic)),
-                  "statistics",
-                  output)
-              .flatMap(Function.identity())
-              .orElse(null);
+      TopicLoad load = loadRates(client.newAdminClient(), name, output);
       Map<Integer, TopicLoad.QueueRate> ratesByQueue =
           load.queues().stream()
               .collect(Collectors.toMap(TopicLoad.QueueRate::queue, rate -> rate));
@@ -220,14 +195,9 @@ public final class TopicCommand {
               .map(queue -> new QueueRow(queue, ratesByQueue.get(queue.index())))
               .toList();
       if (output.isJson()) {
-        output.printObject(
-            new TopicDescription(new TopicRow(topic), statistics, queues, load.hottestKeys()));
+        output.printObject(new TopicDescription(new TopicRow(topic), queues, load.hottestKeys()));
       } else {
         output.printObject(new TopicRow(topic));
-        if (statistics != null) {
-          output.getOut().println();
-          output.printObject(statistics);
-        }
         output.getOut().println();
         output.printRows("queues", queues);
         if (!load.hottestKeys().isEmpty()) {
@@ -238,35 +208,19 @@ public final class TopicCommand {
     }
   }
 
-  /** A sum without some of the topic's broker groups would be wrong. */
-  private static CompletableFuture<Optional<TopicStatistics>> loadStatistics(
-      ReachableGroups groups, TopicMetadata topic) {
-    return groups
-        .describeStatisticsAsync(topic.name())
-        .thenApply(
-            statistics -> {
-              if (!Collections.disjoint(groups.listMissingGroupIds(), topic.listGroupIds())) {
-                throw new CommandFailedException(
-                    "broker groups " + groups.listMissingGroupIds() + " do not answer");
-              }
-              return statistics;
-            });
-  }
-
-  /** Unlike the settings, these need a credential that may consume the topic, and its leaders. */
-  private static <T> Optional<T> awaitOptional(
-      CompletableFuture<T> query, String subject, OutputOption output) {
-    return query
-        .thenApply(Optional::of)
+  /** Keys are visible only to a credential that may consume the topic, unlike its settings. */
+  private static TopicLoad loadRates(AdminClient admin, String name, OutputOption output) {
+    return admin
+        .findReachableGroupsAsync()
+        .thenCompose(groups -> groups.describeLoadAsync(name))
         .exceptionally(
             failure -> {
               output
                   .getErr()
-                  .printf(
-                      "The %s are unknown: %s%n",
-                      subject,
-                      Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
-              return Optional.empty();
+                  .println(
+                      "The rates are unknown: "
+                          + Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+              return new TopicLoad(List.of(), List.of());
             })
         .join();
   }

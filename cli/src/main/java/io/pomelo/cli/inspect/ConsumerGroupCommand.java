@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
 /** {@code pomelo consumer-group}: one method per subcommand, except for those with a class. */
 @Command(
     name = "consumer-group",
-    description = "Show lag and blocked keys; pause, reset and delete subscriptions.",
+    description = "Show lag and blocked keys; reset and delete subscriptions.",
     subcommands = {ResetCommand.class, GroupSettingsCommand.class})
 public final class ConsumerGroupCommand {
   /** The rows of each long table of {@code describe}, without {@code --all}. */
@@ -47,28 +47,6 @@ public final class ConsumerGroupCommand {
           MessageViews.formatTime(blocked.failure().firstFailureMs()),
           blocked.failure().attemptCount(),
           blocked.failure().error());
-    }
-  }
-
-  static final class PauseOptions {
-    @Parameters(paramLabel = "GROUP")
-    private String name = "";
-
-    @Option(
-        names = "--topic",
-        paramLabel = "NAME",
-        description = "Change only the subscription to this topic.")
-    private @Nullable String topic;
-
-    @Mixin private final ClientOptions clientOptions = new ClientOptions();
-    @Mixin private final OutputOption output = new OutputOption();
-
-    void setPaused(boolean isPaused) {
-      try (PomeloClient client = clientOptions.openClient()) {
-        ConsumerGroupAdmin groups = client.newAdminClient().getConsumerGroups();
-        groups.setPaused(name, topic, isPaused);
-        output.printRows("subscriptions", groups.listSubscriptions(name));
-      }
     }
   }
 
@@ -125,19 +103,6 @@ public final class ConsumerGroupCommand {
               .toList(),
           maxRowCount);
     }
-  }
-
-  @Command(
-      name = "pause",
-      description =
-          "Stop the delivery to a group. Its consumers stay connected, and its backlog grows.")
-  void pauseGroup(@Mixin PauseOptions options) {
-    options.setPaused(true);
-  }
-
-  @Command(name = "resume", description = "Continue the delivery to a paused group.")
-  void resumeGroup(@Mixin PauseOptions options) {
-    options.setPaused(false);
   }
 
   @Command(

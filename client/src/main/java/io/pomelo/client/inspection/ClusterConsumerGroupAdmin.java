@@ -21,11 +21,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Reads and changes a subscription in each broker group that holds a part of it. */
 public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
@@ -33,7 +31,6 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
 
   private final LeaderRequests requests;
   private final ClusterMessageAdmin messages;
-  private final SubscriptionPauses pauses;
 
   public ClusterConsumerGroupAdmin(ClusterClient cluster) {
     this(new LeaderRequests(cluster));
@@ -42,7 +39,6 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
   ClusterConsumerGroupAdmin(LeaderRequests requests) {
     this.requests = requests;
     messages = new ClusterMessageAdmin(requests, "");
-    pauses = new SubscriptionPauses(requests);
   }
 
   @Override
@@ -224,24 +220,6 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
   }
 
   @Override
-  public void setPaused(String consumerGroup, @Nullable String topic, boolean isPaused) {
-    requests.runBlocking(() -> setPausedAsync(consumerGroup, topic, isPaused));
-  }
-
-  @Override
-  public CompletableFuture<Void> setPausedAsync(
-      String consumerGroup, @Nullable String topic, boolean isPaused) {
-    // An empty name is refused here, since the request would take it for all topics.
-    return (topic == null ? requests.loadView() : requests.loadView(topic))
-        .thenCompose(
-            view ->
-                pauses.setPaused(
-                    consumerGroup,
-                    topic == null ? "" : view.getMetadata().getTopic(topic).name(),
-                    isPaused));
-  }
-
-  @Override
   public void deleteSubscription(String consumerGroup, String topic) {
     requests.runBlocking(() -> deleteSubscriptionAsync(consumerGroup, topic));
   }
@@ -342,27 +320,23 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
                     FrameType.LIST_SUBSCRIPTIONS,
                     cursor -> new ListSubscriptionsRequest(consumerGroup, cursor),
                     SubscriptionStatus::decode))
-        .thenCombine(
-            pauses.listPausedIds(view.getMetadata(), groupIds, consumerGroup),
-            (statuses, pausedIds) -> sumStatuses(view, statuses, pausedIds));
+        .thenApply(statuses -> sumStatuses(view, statuses));
   }
 
   private static List<SubscriptionTotals> sumStatuses(
-      MetadataLookup view, List<SubscriptionStatus> statuses, Set<SubscriptionId> pausedIds) {
+      MetadataLookup view, List<SubscriptionStatus> statuses) {
     Map<SubscriptionId, SubscriptionTotals> totals = new HashMap<>();
     for (SubscriptionStatus status : statuses) {
       TopicMetadata topic = view.findTopic(status.topicId());
       if (topic != null) {
-        SubscriptionId id = new SubscriptionId(status.consumerGroup(), status.topicId());
         totals.merge(
-            id,
+            new SubscriptionId(status.consumerGroup(), status.topicId()),
             new SubscriptionTotals(
                 status.consumerGroup(),
                 topic.name(),
                 status.memberCount(),
                 status.lag(),
-                status.blockedKeyCount(),
-                pausedIds.contains(id)),
+                status.blockedKeyCount()),
             // A member joins every broker group, so member counts do not add up.
             (first, second) ->
                 new SubscriptionTotals(
@@ -370,8 +344,7 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
                     first.topic(),
                     Math.max(first.memberCount(), second.memberCount()),
                     first.lag() + second.lag(),
-                    first.blockedKeyCount() + second.blockedKeyCount(),
-                    first.paused()));
+                    first.blockedKeyCount() + second.blockedKeyCount()));
       }
     }
     return totals.values().stream()

@@ -7,18 +7,14 @@ import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.ReachableGroups;
 import io.pomelo.client.SubscriptionTotals;
 import io.pomelo.client.TopicLoad;
-import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.transaction.TransactionListing;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
-import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.TimerCount;
-import io.pomelo.protocol.inspection.TopicStatistics;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -101,29 +97,5 @@ public final class ClusterReachableGroups implements ReachableGroups {
   @Override
   public CompletableFuture<TopicLoad> describeLoadAsync(String topic) {
     return TopicLoadQuery.describeLoad(requests, topic);
-  }
-
-  @Override
-  public CompletableFuture<Optional<TopicStatistics>> describeStatisticsAsync(String topic) {
-    return requests
-        .loadView(topic)
-        .thenCompose(
-            view ->
-                view.getMetadata().getShards().isEnabled()
-                    ? sumStatistics(view.getMetadata().getTopic(topic)).thenApply(Optional::of)
-                    : CompletableFuture.completedFuture(Optional.empty()));
-  }
-
-  private CompletableFuture<TopicStatistics> sumStatistics(TopicMetadata topic) {
-    Call<TopicStatistics> call =
-        new Call<>(
-            FrameType.DESCRIBE_TOPIC_STATISTICS,
-            target -> target.writeInt(topic.topicId()),
-            TopicStatistics::decode);
-    return LeaderRequests.mapEach(
-            topic.listGroupIds(),
-            groupId -> requests.sendRead(groupId, call, TopicStatistics.EMPTY))
-        .thenApply(
-            parts -> parts.stream().reduce(TopicStatistics.EMPTY, TopicStatistics::mergeWith));
   }
 }

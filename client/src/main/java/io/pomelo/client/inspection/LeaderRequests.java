@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.ControllerOperations;
-import io.pomelo.client.cluster.ControllerRequests;
 import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.client.cluster.RequestException;
 import io.pomelo.client.runtime.ClientFuture;
@@ -58,10 +57,6 @@ public final class LeaderRequests {
   LeaderRequests(ClusterClient cluster, @Nullable UnreachableGroups outage) {
     this.cluster = cluster;
     this.outage = outage;
-  }
-
-  ControllerRequests getController() {
-    return new ControllerRequests(cluster);
   }
 
   ControllerOperations getOperations() {

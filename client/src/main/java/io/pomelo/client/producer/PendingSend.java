@@ -9,7 +9,6 @@ import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.producer.SendAttempt;
@@ -94,8 +93,7 @@ final class PendingSend extends ClientFuture<SendResult> {
 
   /** Returns the attempt in the form that a group of {@code formatVersion} can apply. */
   SendAttempt prepareAttempt(int formatVersion) {
-    SendAttempt attempt =
-        formatVersion >= FormatVersion.V4 ? getAttempt() : getAttempt().toUntracked();
+    SendAttempt attempt = getAttempt().restrictToVersion(formatVersion);
     isTracked |= attempt.isTracked();
     return attempt;
   }

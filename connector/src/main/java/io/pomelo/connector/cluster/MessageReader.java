@@ -241,7 +241,7 @@ public final class MessageReader {
         .thenApply(_ -> !pages.hasMorePages());
   }
 
-  /** Asks the key index of the queue's owner. That needs format version 4. */
+  /** Asks the key index of the queue's owner. */
   public CompletableFuture<KeyCandidates> findKeyCandidates(
       LocalQueue queue, long wordHash, long startOffset, long endOffset) {
     return gateway

@@ -4,9 +4,12 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.client.inspection.PageReader;
+import io.pomelo.connector.request.Failures;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.consumer.KeyCandidates;
 import io.pomelo.protocol.consumer.NarrowKeySearchRequest;
+import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
@@ -67,10 +70,22 @@ final class RecordSearches {
   }
 
   CompletableFuture<KeyCandidates> narrowKeySearch(int groupId, NarrowKeySearchRequest request) {
-    return searches.submitOperation(
-        () ->
-            gateway.callLeader(
-                groupId, new Call<>(FrameType.NARROW_KEY_SEARCH, request, KeyCandidates::decode)));
+    return searches
+        .submitOperation(
+            () ->
+                gateway.callLeader(
+                    groupId,
+                    new Call<>(FrameType.NARROW_KEY_SEARCH, request, KeyCandidates::decode)))
+        .exceptionallyCompose(
+            // A leader of release 0.4.0 has no key index, so it excludes no offset.
+            failure ->
+                Failures.hasErrorCode(failure, ErrorCode.UNSUPPORTED_REQUEST)
+                    ? CompletableFuture.completedFuture(
+                        new KeyCandidates(
+                            /* hasOnlyOrderKeys= */ false,
+                            request.startOffset(),
+                            List.of(new OffsetRange(request.startOffset(), request.endOffset()))))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   CompletableFuture<MessageLocation> locateMessage(int groupId, LocateMessageRequest request) {

@@ -2,6 +2,7 @@ package io.pomelo.connector.request;
 
 import io.pomelo.client.SendOutcomeUnknownException;
 import io.pomelo.client.cluster.RequestException;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -15,6 +16,10 @@ public final class Failures {
     return failure instanceof CompletionException
         ? Objects.requireNonNullElse(failure.getCause(), failure)
         : failure;
+  }
+
+  public static boolean hasErrorCode(Throwable failure, ErrorCode errorCode) {
+    return unwrapFailure(failure) instanceof PomeloException e && e.getErrorCode() == errorCode;
   }
 
   /** Returns whether the failed request may have taken effect. */

@@ -15,7 +15,6 @@ import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.OperationIds;
 import io.pomelo.protocol.metadata.OperationRequest;
-import io.pomelo.protocol.metadata.PauseSubscriptionsRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.RemoveSpareRequest;
 import io.pomelo.protocol.metadata.UpdateNodeRequest;
@@ -88,8 +87,6 @@ public final class ChangeHistory {
       case AddSpareRequest add -> "node " + add.node().nodeId();
       case RemoveSpareRequest remove -> "node " + remove.nodeId();
       case ChangeSettingsRequest _ -> "the settings";
-      case PauseSubscriptionsRequest pause ->
-          "the pause of consumer group " + pause.consumerGroup();
       case OperationRequest operation -> operation.describeSubject();
       default -> "the broker groups";
     };

@@ -27,7 +27,6 @@ import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.MoveDeadLettersRequest;
 import io.pomelo.protocol.metadata.OperationRequest;
-import io.pomelo.protocol.metadata.PauseSubscriptionsRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.RebalanceRequest;
 import io.pomelo.protocol.metadata.RemoveSpareRequest;
@@ -174,7 +173,7 @@ public final class MetadataCatalog implements Encodable {
 
   /** The same as {@link #previewSplit}, for a step. */
   public ClusterMetadata previewStep(ShardStep step) {
-    return previewChange(copy -> copy.applyStep(metadata, step));
+    return previewChange(copy -> copy.applyStep(metadata, step, FormatVersion.CURRENT));
   }
 
   public @Nullable UnpublishedMove getUnpublishedMove() {
@@ -213,8 +212,7 @@ public final class MetadataCatalog implements Encodable {
           case AddGroupRequest add -> topologyEditor.addGroup(metadata, add);
           case AddSpareRequest add -> topologyEditor.addSpare(metadata, add.node());
           case RemoveSpareRequest remove -> topologyEditor.removeSpare(metadata, remove.nodeId());
-          case ChangeSettingsRequest settings -> changeSettings(settings);
-          case PauseSubscriptionsRequest pause -> SubscriptionCatalog.applyPause(metadata, pause);
+          case ChangeSettingsRequest settings -> changeSettings(settings, formatVersion);
           case RebalanceRequest _ -> requestRebalance();
           case OperationRequest operation -> startOperation(operation);
           case AbandonGroupsRequest abandon -> {
@@ -317,10 +315,10 @@ public final class MetadataCatalog implements Encodable {
    *
    * @throws PomeloException if it exceeds a limit; the state is then unchanged
    */
-  public void applyShardStep(ShardStep step) {
+  public void applyShardStep(ShardStep step, int formatVersion) {
     if (unpublishedMove == null) {
       boolean hadShards = metadata.getShards().isEnabled();
-      metadata = shards.applyStep(metadata, step);
+      metadata = shards.applyStep(metadata, step, formatVersion);
       // Both need format version 4 in every group, so one version enables them.
       if (!hadShards && metadata.getShards().isEnabled()) {
         metadata = SubscriptionCatalog.enableTable(metadata);
@@ -459,13 +457,13 @@ public final class MetadataCatalog implements Encodable {
     return next;
   }
 
-  private ClusterMetadata changeSettings(ChangeSettingsRequest request) {
+  private ClusterMetadata changeSettings(ChangeSettingsRequest request, int formatVersion) {
     String zone =
         request
             .normalizeValues()
             .valuesByKey()
             .getOrDefault(ClusterSetting.LEADER_ZONE.getKey(), "");
-    if (!zone.isEmpty()) {
+    if (formatVersion >= FormatVersion.V5 && !zone.isEmpty()) {
       registry.checkLeaderZone(zone, metadata.getTopology());
     }
     return metadata.changeSettings(request);

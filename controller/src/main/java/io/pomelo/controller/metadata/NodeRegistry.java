@@ -107,7 +107,8 @@ public final class NodeRegistry {
     if (section != null) {
       readProfiles(section);
       drainedGroupIds.addAll(Wire.readList(section, Wire::readVarInt));
-      for (int remaining = Wire.readCount(section); remaining > 0; remaining--) {
+      int addressCount = section.isReadable() ? Wire.readCount(section) : 0;
+      for (int index = 0; index < addressCount; index++) {
         formerGroupIdsByAddress.put(
             Wire.readString(section), new TreeSet<>(Wire.readList(section, Wire::readVarInt)));
       }
@@ -121,7 +122,10 @@ public final class NodeRegistry {
       ByteBuf section = Unpooled.buffer();
       Wire.writeList(section, profilesByNodeId.values());
       Wire.writeList(section, drainedGroupIds, Wire::writeVarInt);
-      Wire.writeVarInt(section, formerGroupIdsByAddress.size());
+      // Below format version 5, there are none, and the section must equal that of release 0.4.0.
+      if (!formerGroupIdsByAddress.isEmpty()) {
+        Wire.writeVarInt(section, formerGroupIdsByAddress.size());
+      }
       formerGroupIdsByAddress.forEach(
           (address, groupIds) -> {
             Wire.writeString(section, address);

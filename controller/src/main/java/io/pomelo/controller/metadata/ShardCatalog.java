@@ -186,7 +186,7 @@ public final class ShardCatalog {
   }
 
   /** Returns {@code metadata} itself if {@code step} is outdated. */
-  ClusterMetadata applyStep(ClusterMetadata metadata, ShardStep step) {
+  ClusterMetadata applyStep(ClusterMetadata metadata, ShardStep step, int formatVersion) {
     ShardTable shards = metadata.getShards();
     boolean isCurrent = step.shardsVersion() == shards.version();
     ShardMove move = shards.findMove(step.id());
@@ -195,8 +195,10 @@ public final class ShardCatalog {
     return switch (step.action()) {
       case ENABLE_SHARDS -> isCurrent ? enableShards(metadata) : metadata;
       case APPLY_PLAN ->
-          isCurrent && step.id() == requestCount ? applyPlan(metadata, step.plan()) : metadata;
-      case ALIGN_TOPICS -> isCurrent ? alignTopics(metadata) : metadata;
+          isCurrent && step.id() == requestCount
+              ? applyPlan(metadata, step.plan(), formatVersion)
+              : metadata;
+      case ALIGN_TOPICS -> isCurrent ? alignTopics(metadata, formatVersion) : metadata;
       case BEGIN_MOVE ->
           isCurrent ? placer.beginMove(metadata, shards.getShard((int) step.id())) : metadata;
       case SPLIT_SEALED -> isCurrent ? placer.splitSealedQueues(metadata) : metadata;
@@ -226,8 +228,9 @@ public final class ShardCatalog {
     return updateGroupRanges(placer.enableShards(metadata));
   }
 
-  private ClusterMetadata applyPlan(ClusterMetadata metadata, List<ShardAssignment> plan) {
-    ClusterMetadata next = placer.applyPlan(metadata, plan);
+  private ClusterMetadata applyPlan(
+      ClusterMetadata metadata, List<ShardAssignment> plan, int formatVersion) {
+    ClusterMetadata next = placer.applyPlan(metadata, plan, formatVersion);
     isPlanRequested = false;
     needsAlignment = true;
     return next;
@@ -237,12 +240,12 @@ public final class ShardCatalog {
    * Topics become co-located only after the moves, whose shards' boundaries would otherwise split
    * their queues. A copy goes first, so that a refusal changes nothing.
    */
-  private ClusterMetadata alignTopics(ClusterMetadata metadata) {
+  private ClusterMetadata alignTopics(ClusterMetadata metadata, int formatVersion) {
     ShardPlacer trial = new ShardPlacer(queuePlacer.createCopy());
     trial.colocateTopics(metadata);
-    var _ = trial.alignTopics(metadata);
+    var _ = trial.alignTopics(metadata, formatVersion);
     placer.colocateTopics(metadata);
-    ClusterMetadata next = placer.alignTopics(metadata);
+    ClusterMetadata next = placer.alignTopics(metadata, formatVersion);
     needsAlignment = placer.hasDetachedQueues(next);
     return next;
   }

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * A command of the controller's leader that replaces the {@link AnnouncedQueues} of all topics. It
- * needs format version 4.
+ * needs format version 5.
  */
 public record SplitAnnouncements(List<Entry> entries) implements Encodable {
   public static final int COMMAND_TYPE = 233;

@@ -1,17 +1,13 @@
 package io.pomelo.controller.metadata;
 
 import io.pomelo.controller.placement.GroupBudgets;
-import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
-import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.RestoreGeneration;
-import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.ChangeSubscriptionsRequest;
 import io.pomelo.protocol.metadata.ChangeSubscriptionsRequest.Action;
 import io.pomelo.protocol.metadata.ChangeSubscriptionsRequest.Item;
 import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.PauseSubscriptionsRequest;
 import io.pomelo.protocol.metadata.SubscriptionMetadata;
 import io.pomelo.protocol.metadata.SubscriptionTable;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -98,80 +94,6 @@ final class SubscriptionCatalog {
     return metadata.changeSubscriptions(changed);
   }
 
-  /** Returns the next version, or {@code metadata} if the request changes nothing. */
-  static ClusterMetadata applyPause(ClusterMetadata metadata, PauseSubscriptionsRequest request) {
-    SubscriptionTable table = metadata.getSubscriptions();
-    List<TopicMetadata> topics = listAffectedTopics(metadata, request);
-    if (!table.isEnabled() || !topics.stream().allMatch(table::isImported)) {
-      throw new PomeloException(
-          ErrorCode.METADATA_STALE,
-          "the controller has not yet imported the subscriptions of all broker groups");
-    }
-    long version = metadata.getVersion() + 1;
-    boolean isFound = false;
-    Map<Integer, Map<String, @Nullable SubscriptionMetadata>> changes = new HashMap<>();
-    for (TopicMetadata topic : topics) {
-      SubscriptionMetadata current =
-          table.findSubscription(request.consumerGroup(), topic.topicId());
-      isFound |= current != null;
-      if (current != null && current.isPaused() != request.isPaused()) {
-        changes
-            .computeIfAbsent(topic.topicId(), _ -> new HashMap<>())
-            .put(request.consumerGroup(), current.withPaused(request.isPaused(), version));
-      }
-    }
-    if (!isFound) {
-      throw new PomeloException(
-          ErrorCode.SUBSCRIPTION_NOT_FOUND,
-          "consumer group '%s' has no subscription%s"
-              .formatted(
-                  request.consumerGroup(),
-                  request.topicName().isEmpty() ? "" : " to topic '" + request.topicName() + "'"));
-    }
-    return changes.isEmpty()
-        ? metadata
-        : metadata.changeSubscriptions(
-            table.changeSubscriptions(version, table.importingGroupIds(), changes));
-  }
-
-  /** The group's retry topic is paused with its last running topic, and resumed with any. */
-  private static List<TopicMetadata> listAffectedTopics(
-      ClusterMetadata metadata, PauseSubscriptionsRequest request) {
-    if (request.topicName().isEmpty()) {
-      return metadata.streamTopics().toList();
-    }
-    TopicMetadata topic = metadata.getTopic(request.topicName());
-    String group = request.consumerGroup();
-    TopicMetadata retryTopic = metadata.findTopic(TopicNames.getRetryTopic(group));
-    boolean includesRetries =
-        metadata.getSubscriptions().findSubscription(group, topic.topicId()) != null
-            && (!request.isPaused()
-                || listOtherSubscriptions(metadata, group, topic).stream()
-                    .allMatch(SubscriptionMetadata::isPaused));
-    return retryTopic != null && includesRetries ? List.of(topic, retryTopic) : List.of(topic);
-  }
-
-  /** A group's first failure can create its retry topic during a pause. */
-  private static boolean startsPaused(ClusterMetadata metadata, String group, TopicMetadata topic) {
-    if (!topic.name().equals(TopicNames.getRetryTopic(group))) {
-      return false;
-    }
-    List<SubscriptionMetadata> others = listOtherSubscriptions(metadata, group, topic);
-    return !others.isEmpty() && others.stream().allMatch(SubscriptionMetadata::isPaused);
-  }
-
-  /** Returns the group's subscriptions, except those to {@code topic} and to its retry topic. */
-  private static List<SubscriptionMetadata> listOtherSubscriptions(
-      ClusterMetadata metadata, String group, TopicMetadata topic) {
-    String retryTopicName = TopicNames.getRetryTopic(group);
-    return metadata
-        .streamTopics()
-        .filter(other -> other.topicId() != topic.topicId() && !other.name().equals(retryTopicName))
-        .map(other -> metadata.getSubscriptions().findSubscription(group, other.topicId()))
-        .filter(Objects::nonNull)
-        .toList();
-  }
-
   private static @Nullable SubscriptionMetadata addSubscription(
       ClusterMetadata metadata,
       TopicMetadata topic,
@@ -193,8 +115,7 @@ final class SubscriptionCatalog {
         requested.tags(),
         requested.conditionHash(),
         version,
-        version,
-        isCreation && startsPaused(metadata, item.consumerGroup(), topic));
+        version);
   }
 
   /** Returns null for a deletion. */
@@ -205,30 +126,26 @@ final class SubscriptionCatalog {
       case CREATE, FINISH_IMPORT -> current;
       case IMPORT ->
           current.version() <= request.baseVersion() && requested.startsBefore(current)
-              ? combineFields(current, requested, current, version)
+              ? combineFields(requested, current, current.createdVersion(), version)
               : current;
       case SET_FILTER ->
           current.version() <= request.baseVersion()
                   && !current.hasFilter(requested.tags(), requested.conditionHash())
-              ? combineFields(current, current, requested, version)
+              ? combineFields(current, requested, current.createdVersion(), version)
               : current;
       case DELETE -> current.createdVersion() == requested.createdVersion() ? null : current;
     };
   }
 
   private static SubscriptionMetadata combineFields(
-      SubscriptionMetadata current,
-      SubscriptionMetadata start,
-      SubscriptionMetadata filter,
-      long version) {
+      SubscriptionMetadata start, SubscriptionMetadata filter, long createdVersion, long version) {
     return new SubscriptionMetadata(
         start.start(),
         start.startMs(),
         filter.tags(),
         filter.conditionHash(),
-        current.createdVersion(),
-        version,
-        current.isPaused());
+        createdVersion,
+        version);
   }
 
   private static void checkMemory(

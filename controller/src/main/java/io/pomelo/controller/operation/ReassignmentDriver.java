@@ -95,7 +95,7 @@ public final class ReassignmentDriver {
     this.proposer = proposer;
     this.clock = clock;
     this.reports = reports;
-    announcer = new SplitAnnouncer(catalog, proposer, clock);
+    announcer = new SplitAnnouncer(catalog, log, proposer, clock);
     gate = new LayoutGate(catalog, clock, announcer);
     tracker = new MoveTracker(reports, clock);
     conversion = new SealConversion(catalog, reports);

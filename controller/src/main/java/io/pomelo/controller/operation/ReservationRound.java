@@ -158,7 +158,10 @@ final class ReservationRound {
 
   private void readResponse(int groupId, ByteBuf body) {
     Iterator<Integer> counts = Wire.readList(body, Wire::readVarInt).iterator();
-    remotingTopicIds.addAll(Wire.readList(body, Wire::readVarInt));
+    // Release 0.4.0 ends its response here.
+    if (body.isReadable()) {
+      remotingTopicIds.addAll(Wire.readList(body, Wire::readVarInt));
+    }
     if (groupId == sourceGroupId) {
       getQueueCounts(groupId)
           .keySet()

@@ -4,11 +4,13 @@ import io.pomelo.controller.metadata.MetadataCatalog;
 import io.pomelo.controller.metadata.SplitAnnouncements;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.AnnouncedQueues;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.raft.machine.Proposer;
+import io.pomelo.raft.machine.ReplicatedLog;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,12 +44,14 @@ final class SplitAnnouncer {
   private record Announcement(int topicId, AnnouncedQueues queues, long startNanos) {}
 
   private final MetadataCatalog catalog;
+  private final ReplicatedLog log;
   private final Proposer proposer;
   private final Clock clock;
   private final Map<String, Announcement> announcementsByTopic = new TreeMap<>();
   private boolean hasLoadedAnnouncements;
 
-  SplitAnnouncer(MetadataCatalog catalog, Proposer proposer, Clock clock) {
+  SplitAnnouncer(MetadataCatalog catalog, ReplicatedLog log, Proposer proposer, Clock clock) {
+    this.log = log;
     this.catalog = catalog;
     this.proposer = proposer;
     this.clock = clock;
@@ -60,7 +64,9 @@ final class SplitAnnouncer {
   @Nullable SplitDelayedException announceQueues(
       ClusterMetadata next, Set<Integer> remotingTopicIds) {
     ClusterMetadata metadata = catalog.getMetadata();
-    if (remotingTopicIds.isEmpty() || getDelayNanos() == 0) {
+    if (remotingTopicIds.isEmpty()
+        || getDelayNanos() == 0
+        || log.getFormatVersion() < FormatVersion.V5) {
       return null;
     }
     loadAnnouncements();

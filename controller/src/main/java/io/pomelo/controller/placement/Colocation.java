@@ -1,5 +1,6 @@
 package io.pomelo.controller.placement;
 
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.LayoutEditor;
 import io.pomelo.protocol.metadata.QueueRange;
@@ -75,9 +76,13 @@ final class Colocation {
    * the shard of its hashes. A range in another group gets a shard of its own instead, which is
    * planned to move there. No move may be pending.
    */
-  void alignTopic(LayoutEditor editor, String name, LayoutEditor.QueueIdSource ids) {
-    // Children of equal width share a range, which the second call cuts without opening a queue.
-    editor.splitQueues(name, segmentStarts, ids).splitQueues(name, segmentStarts, ids);
+  void alignTopic(
+      LayoutEditor editor, String name, LayoutEditor.QueueIdSource ids, int formatVersion) {
+    editor.splitQueues(name, segmentStarts, ids);
+    if (formatVersion >= FormatVersion.V5) {
+      // Children of equal width share a range, which this call cuts without opening a queue.
+      editor.splitQueues(name, segmentStarts, ids);
+    }
     editor.assignRanges(
         name,
         range -> {

@@ -161,7 +161,8 @@ public final class ShardPlacer {
   }
 
   /** Divides the shards as {@code plan} says, and replaces the planned owner of every shard. */
-  public ClusterMetadata applyPlan(ClusterMetadata metadata, List<ShardAssignment> plan) {
+  public ClusterMetadata applyPlan(
+      ClusterMetadata metadata, List<ShardAssignment> plan, int formatVersion) {
     LayoutEditor editor = new LayoutEditor(metadata);
     Allocation allocation = allocator.beginAllocation(metadata);
     List<String> colocatedNames = listColocatedNames(metadata);
@@ -191,15 +192,15 @@ public final class ShardPlacer {
     plan.stream()
         .filter(part -> part.keepsShardId() && editor.getShards().findShard(part.shardId()) != null)
         .forEach(part -> editor.planOwner(part.shardId(), part.groupId()));
-    alignTopics(editor, colocatedNames, allocation);
+    alignTopics(editor, colocatedNames, allocation, formatVersion);
     return commitChange(editor, allocation);
   }
 
   /** Aligns every co-located topic; see {@link Colocation#alignTopic}. */
-  public ClusterMetadata alignTopics(ClusterMetadata metadata) {
+  public ClusterMetadata alignTopics(ClusterMetadata metadata, int formatVersion) {
     LayoutEditor editor = new LayoutEditor(metadata);
     Allocation allocation = allocator.beginAllocation(metadata);
-    alignTopics(editor, listColocatedNames(metadata), allocation);
+    alignTopics(editor, listColocatedNames(metadata), allocation, formatVersion);
     return commitChange(editor, allocation);
   }
 
@@ -260,9 +261,10 @@ public final class ShardPlacer {
     return commitChange(editor, allocation);
   }
 
-  private static void alignTopics(LayoutEditor editor, List<String> names, Allocation allocation) {
+  private static void alignTopics(
+      LayoutEditor editor, List<String> names, Allocation allocation, int formatVersion) {
     Colocation colocation = new Colocation(editor.getShards());
-    names.forEach(name -> colocation.alignTopic(editor, name, allocation));
+    names.forEach(name -> colocation.alignTopic(editor, name, allocation, formatVersion));
   }
 
   private List<String> listColocatedNames(ClusterMetadata metadata) {

@@ -9,7 +9,8 @@ import io.pomelo.protocol.Wire;
  * The response is a list of {@link NeededHistory}.
  *
  * @param metadataVersion one in which the moves are published that the sender asks about
- * @param awaitsStandby whether the response waits until the group's standby needs no more either
+ * @param awaitsStandby whether the response waits until the group's standby needs no more either.
+ *     Release 0.4.0 omits it, which means true
  */
 public record ListNeededHistoryRequest(
     int sourceGroupId, long metadataVersion, boolean awaitsStandby) implements Encodable {
@@ -28,7 +29,9 @@ public record ListNeededHistoryRequest(
 
   public static ListNeededHistoryRequest decode(ByteBuf source) {
     return new ListNeededHistoryRequest(
-        Wire.readVarInt(source), Wire.readVarLong(source), source.readBoolean());
+        Wire.readVarInt(source),
+        Wire.readVarLong(source),
+        !source.isReadable() || source.readBoolean());
   }
 
   @Override

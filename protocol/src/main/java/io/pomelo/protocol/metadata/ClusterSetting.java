@@ -1,6 +1,7 @@
 package io.pomelo.protocol.metadata;
 
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Units;
@@ -112,6 +113,14 @@ public enum ClusterSetting {
   /** Returns an empty string if the setting has no effect unless it is set. */
   public String getDefaultValue() {
     return defaultValue;
+  }
+
+  /** Returns the lowest format version whose controller knows the setting. */
+  public int getFirstFormatVersion() {
+    return switch (this) {
+      case REPLACEMENT_PAUSED_UNTIL, SPARE_REUSE, SPLIT_DELAY -> FormatVersion.V5;
+      default -> FormatVersion.V4;
+    };
   }
 
   public String getDescription() {

@@ -15,7 +15,6 @@ public sealed interface MetadataChangeRequest extends Encodable
         AddSpareRequest,
         RemoveSpareRequest,
         ChangeSettingsRequest,
-        PauseSubscriptionsRequest,
         RebalanceRequest,
         OperationRequest,
         AbandonGroupsRequest,

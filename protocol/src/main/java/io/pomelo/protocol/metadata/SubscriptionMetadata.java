@@ -13,7 +13,6 @@ import java.util.List;
  * @param tags with {@code conditionHash}, the filter of the last members that changed it
  * @param createdVersion distinguishes the subscription from a deleted one with the same name
  * @param version that of the last change
- * @param isPaused whether an operator has stopped the delivery to its consumers
  */
 public record SubscriptionMetadata(
     StartPolicy start,
@@ -21,25 +20,13 @@ public record SubscriptionMetadata(
     List<String> tags,
     long conditionHash,
     long createdVersion,
-    long version,
-    boolean isPaused)
+    long version)
     implements Encodable {
   /** Starts that are no further apart count as one, since a consumer joins its groups in turn. */
   private static final long MAX_START_SPREAD_MS = 1000;
 
   private static final int FIXED_BYTES = 48;
   private static final int TAG_BYTES = 16;
-
-  /** Creates a subscription that is not paused. */
-  public SubscriptionMetadata(
-      StartPolicy start,
-      long startMs,
-      List<String> tags,
-      long conditionHash,
-      long createdVersion,
-      long version) {
-    this(start, startMs, tags, conditionHash, createdVersion, version, false);
-  }
 
   public static SubscriptionMetadata decode(ByteBuf source) {
     return new SubscriptionMetadata(
@@ -48,13 +35,7 @@ public record SubscriptionMetadata(
         Wire.readList(source, Wire::readString),
         Wire.readVarLong(source),
         Wire.readVarLong(source),
-        Wire.readVarLong(source),
-        source.readBoolean());
-  }
-
-  public SubscriptionMetadata withPaused(boolean newIsPaused, long newVersion) {
-    return new SubscriptionMetadata(
-        start, startMs, tags, conditionHash, createdVersion, newVersion, newIsPaused);
+        Wire.readVarLong(source));
   }
 
   /** Returns whether {@code other} skips messages that this start delivers. */
@@ -82,6 +63,5 @@ public record SubscriptionMetadata(
     Wire.writeVarLong(target, conditionHash);
     Wire.writeVarLong(target, createdVersion);
     Wire.writeVarLong(target, version);
-    target.writeBoolean(isPaused);
   }
 }

@@ -76,13 +76,7 @@ public enum Metric {
   NODE_IS_STANDBY(Type.GAUGE, "1 if the node belongs to the standby region."),
   STANDBY_LAG_SECONDS(
       Type.GAUGE, "Age of the oldest log entry that a majority of the standby lacks, or 0."),
-  STANDBY_LAG_BYTES(Type.GAUGE, "Log bytes that a majority of the standby lacks."),
-  CONSUMER_LAG_SECONDS(
-      Type.GAUGE, "Age of the oldest visible message that is not acknowledged.", "consumer_group"),
-  TOPIC_MESSAGES_PER_SECOND(
-      Type.GAUGE, "Estimated rate at which messages became visible in the last 30 s.", "topic"),
-  TOPIC_RETAINED_BYTES(Type.GAUGE, "Estimated size of the visible, unexpired messages.", "topic"),
-  TOPIC_OLDEST_MESSAGE_AGE_SECONDS(Type.GAUGE, "Age of the oldest of those messages.", "topic");
+  STANDBY_LAG_BYTES(Type.GAUGE, "Log bytes that a majority of the standby lacks.");
 
   /** The Prometheus type. */
   public enum Type {

@@ -15,7 +15,8 @@ import java.util.UUID;
  * @param isVoting whether that replica is complete, and a voter
  * @param voterIds empty unless the replica leads its group, and its membership is committed
  * @param silences those of the other members, under the same condition
- * @param diskStallMs how long the replica's log entries have waited without any becoming durable
+ * @param diskStallMs how long the replica's log entries have waited without any becoming durable; 0
+ *     from release 0.4.0
  */
 public record NodeReport(
     NodeProfile profile,
@@ -52,7 +53,7 @@ public record NodeReport(
         Wire.readList(source, Wire::readVarInt),
         Wire.readList(source, Silence::decode),
         source.readUnsignedByte(),
-        source.readLong());
+        source.isReadable() ? source.readLong() : 0);
   }
 
   @Override

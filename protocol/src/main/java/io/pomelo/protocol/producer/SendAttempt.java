@@ -2,6 +2,7 @@ package io.pomelo.protocol.producer;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Wire;
 import java.util.List;
 import java.util.UUID;
@@ -55,7 +56,7 @@ public record SendAttempt(
     VERIFIED,
     /**
      * Like TRACKED, and an earlier attempt of the same connection and order scope has no result
-     * yet. If that one is refused as overtaken, so is this one.
+     * yet. If that one is refused as overtaken, so is this one. It needs format version 5.
      */
     PIPELINED
   }
@@ -89,7 +90,21 @@ public record SendAttempt(
   }
 
   public SendAttempt toPipelined() {
-    return new SendAttempt(callId, bornAtMs, timing, hasGeneratedId, Tracking.PIPELINED, identity);
+    return withTracking(Tracking.PIPELINED);
+  }
+
+  /** Returns this attempt in the form that a group of {@code formatVersion} applies. */
+  public SendAttempt restrictToVersion(int formatVersion) {
+    if (formatVersion < FormatVersion.V4) {
+      return toUntracked();
+    }
+    return formatVersion < FormatVersion.V5 && tracking == Tracking.PIPELINED
+        ? withTracking(Tracking.TRACKED)
+        : this;
+  }
+
+  private SendAttempt withTracking(Tracking newTracking) {
+    return new SendAttempt(callId, bornAtMs, timing, hasGeneratedId, newTracking, identity);
   }
 
   /** Returns this attempt after its client has answered a probe, with {@code newTiming}. */

@@ -1,7 +1,6 @@
 package io.pomelo.compatibility.latest;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
 
 import io.pomelo.cli.PomeloCommand;
 import io.pomelo.client.AdminClient;
@@ -14,7 +13,6 @@ import io.pomelo.client.ResetTarget;
 import io.pomelo.client.SubscriptionTotals;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.compatibility.TestCluster;
-import io.pomelo.protocol.inspection.TopicStatistics;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalClusterBuilder;
@@ -47,9 +45,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
 /**
- * After each operation on a partly archived topic, searches by key, replays, the topic's age and a
- * paused group's lag agree with what was sent. The system properties {@code archive.steps}, {@code
- * archive.seed} and {@code archive.messages} select other runs.
+ * After each operation on a partly archived topic, searches by key, replays and a stopped group's
+ * lag agree with what was sent. The system properties {@code archive.steps}, {@code archive.seed}
+ * and {@code archive.messages} select other runs.
  */
 @Isolated
 @Timeout(900)
@@ -77,9 +75,7 @@ class ArchivedTopicTest extends Scenario {
 
   private final Random random = new Random(Long.getLong("archive.seed", 1));
   private final List<String> orderKeys = new ArrayList<>();
-  private final Deliveries pausedDeliveries = new Deliveries();
   private int acknowledgedCount;
-  private long firstSendEndMs;
 
   @TempDir private Path directory;
   private Path clusterDirectory;
@@ -89,14 +85,12 @@ class ArchivedTopicTest extends Scenario {
   private DefaultMQProducer searcher;
 
   @Test
-  void searchesReplaysAndStatisticsSurviveOperations() throws Exception {
+  void searchesReplaysAndLagSurviveOperations() throws Exception {
     Assumptions.assumeTrue(TestCluster.isPomelo(), "the scenario needs Pomelo");
     clusterDirectory = directory.resolve("cluster");
     startCluster();
     admin.createTopic(topic, 2);
     client.newConsumer(group).topics(topic).start(_ -> {}).close();
-    admin.getConsumerGroups().setPaused(group, null, true);
-    startPausedMembers();
     sendMessages(INITIAL_MESSAGE_COUNT, INITIAL_BYTES / INITIAL_MESSAGE_COUNT);
     awaitAssertion(
         () -> {
@@ -112,7 +106,7 @@ class ArchivedTopicTest extends Scenario {
       sendMessages(BATCH_SIZE, 100);
       assertSearches(step);
       assertReplay(step);
-      assertStatistics(step);
+      assertLag(step);
     }
   }
 
@@ -154,10 +148,10 @@ class ArchivedTopicTest extends Scenario {
       case RESUME -> {
         var groups = admin.getConsumerGroups();
         groups.applyReset(groups.planReset(group, topic, ResetTarget.toEarliest()));
-        groups.setPaused(group, null, false);
-        pausedDeliveries.assertComplete("the resumption");
-        groups.setPaused(group, null, true);
-        pausedDeliveries.numbersByKey.clear();
+        Deliveries deliveries = new Deliveries();
+        try (Consumer _ = deliveries.startConsumer(client.newConsumer(group))) {
+          deliveries.assertComplete("the resumption");
+        }
         acknowledgedCount = orderKeys.size();
       }
     }
@@ -189,7 +183,6 @@ class ArchivedTopicTest extends Scenario {
     }
     runCommand("cluster", "restore", "--from", backup, "--directory", clusterDirectory.toString());
     startCluster();
-    startPausedMembers();
   }
 
   private void startCluster() throws Exception {
@@ -222,12 +215,6 @@ class ArchivedTopicTest extends Scenario {
     addResource(searcher::shutdown);
   }
 
-  private void startPausedMembers() {
-    for (int index = 0; index < 3; index++) {
-      addResource(pausedDeliveries.startConsumer(client.newConsumer(group)));
-    }
-  }
-
   /** A few order keys have most of the messages. */
   private void sendMessages(int count, int meanBodySize) {
     try (Producer producer = client.newProducer()) {
@@ -236,7 +223,6 @@ class ArchivedTopicTest extends Scenario {
             .limit(BATCH_SIZE)
             .toList()
             .forEach(CompletableFuture::join);
-        firstSendEndMs = firstSendEndMs == 0 ? System.currentTimeMillis() : firstSendEndMs;
       }
     }
   }
@@ -289,22 +275,14 @@ class ArchivedTopicTest extends Scenario {
     }
   }
 
-  private void assertStatistics(String step) {
-    long minAgeMs = System.currentTimeMillis() - firstSendEndMs;
-    TopicStatistics statistics =
-        admin.findReachableGroupsAsync().join().describeStatisticsAsync(topic).join().orElseThrow();
-    // The resolution of a message's time is about a second.
-    assertThat(statistics.oldestMessageAgeMs())
-        .as("oldest message after %s", step)
-        .isGreaterThan(minAgeMs - 2000);
-    assertThat(pausedDeliveries.numbersByKey).as("paused deliveries after %s", step).isEmpty();
+  private void assertLag(String step) {
     // A split queue's lag is an estimate until the node has read its index.
     awaitAssertion(
         () ->
             assertThat(admin.getConsumerGroups().listSubscriptions(group))
                 .as("subscriptions after %s", step)
-                .extracting(SubscriptionTotals::paused, SubscriptionTotals::lag)
-                .containsExactly(tuple(true, (long) orderKeys.size() - acknowledgedCount)));
+                .extracting(SubscriptionTotals::lag)
+                .containsExactly((long) orderKeys.size() - acknowledgedCount));
   }
 
   private static void runCommand(String... arguments) {

@@ -55,8 +55,7 @@ final class PullService {
   private static final int MAX_CONCURRENT_CONDITION_READS = 8;
 
   /**
-   * The interval at which a client asks again for a message that is reserved for another member, or
-   * whose subscription is paused.
+   * The interval at which a client asks again for a message that is reserved for another member.
    */
   private static final Duration RESERVATION_DELAY = Duration.ofSeconds(1);
 
@@ -81,7 +80,6 @@ final class PullService {
   private final FilterEvaluator evaluator;
   private final PullResolver resolver;
   private final MergedOffsets mergedOffsets;
-  private final PausedSubscriptions pauses;
   private final BroadcastStarts broadcastStarts;
   private final ConcurrencyLimit uncachedReads = new ConcurrencyLimit(MAX_CONCURRENT_READS);
   private final ConcurrencyLimit conditionReads =
@@ -112,7 +110,6 @@ final class PullService {
     evaluator = new FilterEvaluator(gateway.getRuntime());
     resolver = new PullResolver(gateway, sessions, offsets.getTracker());
     mergedOffsets = new MergedOffsets(gateway, offsets.getTracker());
-    pauses = new PausedSubscriptions(gateway);
     maxPullCount = cacheBytes / CACHE_BYTES_PER_PULL;
     cacheBudget = new PullCache.Budget(cacheBytes);
   }
@@ -372,8 +369,8 @@ final class PullService {
   }
 
   /**
-   * Handles a closed or congested connection, a split, a reset, a deferral and a pause, and returns
-   * false if there is none.
+   * Handles a closed or congested connection, a split, a reset and a deferral, and returns false if
+   * there is none.
    */
   private boolean tryServeWithoutReading(Pull pull) {
     RemotingConnection connection = pull.getSession().getConnection();
@@ -403,9 +400,6 @@ final class PullService {
     resetOffset.ifPresent(
         offset -> answerPull(pull, pull.createOffsetMovedResponse(offset, 0, offset)));
     Duration deferral = pull.getDeferral();
-    if (deferral == null && pauses.isKnownPaused(pull)) {
-      deferral = RESERVATION_DELAY;
-    }
     if (resetOffset.isEmpty() && deferral != null) {
       gateway.getRuntime().schedule(deferral, () -> redirectToMaster(pull));
     }
@@ -555,29 +549,16 @@ final class PullService {
   }
 
   private void sendMessages(Pull pull, List<byte[]> messages, long minOffset, long maxOffset) {
-    runAfterCheck(
-        pull,
-        messages.isEmpty() ? null : pauses.checkResponse(pull),
-        () ->
-            runAfterCheck(
-                pull,
-                mergedOffsets.checkResponse(pull, messages.size()),
-                () -> sendCheckedMessages(pull, messages, minOffset, maxOffset)));
-  }
-
-  /**
-   * Runs {@code step} if {@code check} is null or yields true. Otherwise the client pulls again.
-   */
-  private void runAfterCheck(Pull pull, @Nullable CompletableFuture<Boolean> check, Runnable step) {
+    CompletableFuture<Boolean> check = mergedOffsets.checkResponse(pull, messages.size());
     if (check == null) {
-      step.run();
+      sendCheckedMessages(pull, messages, minOffset, maxOffset);
       return;
     }
     var _ =
         check.whenComplete(
             (isValid, failure) -> {
               if (failure == null && isValid) {
-                step.run();
+                sendCheckedMessages(pull, messages, minOffset, maxOffset);
               } else {
                 pull.discardMessages();
                 gateway

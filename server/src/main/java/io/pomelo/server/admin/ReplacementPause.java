@@ -1,7 +1,6 @@
 package io.pomelo.server.admin;
 
 import io.pomelo.client.AdminClient;
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,8 +29,7 @@ final class ReplacementPause {
 
   /** Makes the pause last at least {@code duration}, by the clock of the controller's leader. */
   void extendPause(ClusterView view, Duration duration) throws IOException {
-    // An older controller has no settings, and replaces no node.
-    if (!view.hasControllerVersion(FormatVersion.V4)) {
+    if (!view.hasControllerVersion(SETTING.getFirstFormatVersion())) {
       return;
     }
     int leaderId = view.getLeader(ClusterView.CONTROLLER).nodeId();

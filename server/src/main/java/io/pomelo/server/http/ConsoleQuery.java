@@ -158,11 +158,7 @@ final class ConsoleQuery {
           isExact
               ? row
               : new ConsumerGroupTotals(
-                  row.name(),
-                  countMembers(row.name()),
-                  row.lag(),
-                  row.blockedKeyCount(),
-                  row.paused()));
+                  row.name(), countMembers(row.name()), row.lag(), row.blockedKeyCount()));
     }
     return rows;
   }
@@ -180,8 +176,7 @@ final class ConsoleQuery {
                         part.consumerGroup(),
                         part.memberCount(),
                         part.lag(),
-                        part.blockedKeyCount(),
-                        part.paused()))
+                        part.blockedKeyCount()))
             .toList(),
         MAX_ROWS);
   }

@@ -10,16 +10,10 @@ import java.util.TreeMap;
  * The sums over a consumer group's subscriptions.
  *
  * @param memberCount the highest count among them, because a member can read many topics
- * @param paused whether any of them is known to be paused
  */
-record ConsumerGroupTotals(
-    String name, int memberCount, long lag, long blockedKeyCount, boolean paused) {
+record ConsumerGroupTotals(String name, int memberCount, long lag, long blockedKeyCount) {
   /** The name of the groups beyond a limit. No real group has it, because of the parentheses. */
   static final String REMAINDER_NAME = "(other)";
-
-  ConsumerGroupTotals(String name, int memberCount, long lag, long blockedKeyCount) {
-    this(name, memberCount, lag, blockedKeyCount, false);
-  }
 
   /**
    * Merges {@code parts} by name, and sorts them by blocked keys and then lag, highest first. The
@@ -48,7 +42,6 @@ record ConsumerGroupTotals(
         name,
         Math.max(memberCount, other.memberCount),
         lag + other.lag,
-        blockedKeyCount + other.blockedKeyCount,
-        paused || other.paused);
+        blockedKeyCount + other.blockedKeyCount);
   }
 }

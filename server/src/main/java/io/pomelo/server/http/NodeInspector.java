@@ -1,7 +1,6 @@
 package io.pomelo.server.http;
 
 import io.pomelo.protocol.inspection.SubscriptionStatus;
-import io.pomelo.protocol.inspection.TopicStatistics;
 import io.pomelo.protocol.node.NodeHealth;
 import java.io.IOException;
 import java.util.List;
@@ -25,15 +24,4 @@ public interface NodeInspector {
 
   /** Returns the broker group's counts by consumer group under the same conditions. */
   Optional<Map<String, Long>> countUnresolvedDeadLetters() throws IOException;
-
-  /** Returns the age of a group's oldest unacknowledged message under the same conditions. */
-  Optional<Long> findLagMs(String consumerGroup, List<Integer> topicIds) throws IOException;
-
-  /** Returns a topic's size and age in the broker group under the same conditions. */
-  Optional<TopicStatistics> measureTopic(int topicId) throws IOException;
-
-  /** Returns the broker group's topics, the largest first, or none on a follower. */
-  List<TopicRate> listTopicRates() throws IOException;
-
-  record TopicRate(int topicId, String name, double messagesPerSecond) {}
 }

@@ -2,7 +2,6 @@ package io.pomelo.server.http;
 
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.pomelo.protocol.inspection.SubscriptionId;
-import io.pomelo.protocol.inspection.SubscriptionStatus;
 import io.pomelo.protocol.metrics.LatencyHistogram;
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
@@ -35,20 +34,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a scrape from this node's state alone, so that it works without a majority. No label
- * names a queue, a key or a client, and the topics and consumer groups are limited.
+ * names a topic, a queue, a key or a client, and the consumer groups are limited.
  */
 final class PrometheusExporter {
   private static final int MAX_CONSUMER_GROUPS = 200;
-
-  /** The time after which a scrape starts no further search for lags, and as much for topics. */
-  private static final long MEASUREMENT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Defers loading the JVM's management classes until the first scrape. */
   private static final class ProcessRegistryHolder {
@@ -63,12 +57,10 @@ final class PrometheusExporter {
 
   private final NodeInspector inspector;
   private final @Nullable NodeSecurity security;
-  private final TopicMetrics topicMetrics;
 
   PrometheusExporter(NodeInspector inspector, @Nullable NodeSecurity security) {
     this.security = security;
     this.inspector = inspector;
-    topicMetrics = new TopicMetrics(inspector);
   }
 
   FullHttpResponse exportMetrics() throws IOException {
@@ -76,7 +68,6 @@ final class PrometheusExporter {
     List<MetricSample> samples = new ArrayList<>(health.metrics());
     collectHealthMetrics(health, samples);
     collectConsumerMetrics(samples);
-    topicMetrics.collectMetrics(samples, System.nanoTime() + MEASUREMENT_TIMEOUT_NANOS);
     samples.add(new MetricSample(Metric.CERTIFICATE_VALIDITY_SECONDS, "", getValiditySeconds()));
 
     NodeDescriptor node = health.status().node();
@@ -118,9 +109,8 @@ final class PrometheusExporter {
   }
 
   private void collectConsumerMetrics(List<MetricSample> samples) throws IOException {
-    List<SubscriptionStatus> statuses = inspector.listSubscriptions();
     List<ConsumerGroupTotals> parts =
-        statuses.stream()
+        inspector.listSubscriptions().stream()
             .map(
                 status ->
                     new ConsumerGroupTotals(
@@ -129,8 +119,7 @@ final class PrometheusExporter {
                         status.lag(),
                         status.blockedKeyCount()))
             .toList();
-    List<ConsumerGroupTotals> groups = ConsumerGroupTotals.mergeByName(parts, MAX_CONSUMER_GROUPS);
-    for (ConsumerGroupTotals group : groups) {
+    for (ConsumerGroupTotals group : ConsumerGroupTotals.mergeByName(parts, MAX_CONSUMER_GROUPS)) {
       String name = group.name();
       samples.add(new MetricSample(Metric.CONSUMER_LAG_MESSAGES, name, (double) group.lag()));
       samples.add(
@@ -138,37 +127,6 @@ final class PrometheusExporter {
       samples.add(new MetricSample(Metric.CONSUMER_MEMBERS, name, group.memberCount()));
     }
     collectDeadLetterMetrics(parts, samples);
-    collectLagTimes(groups, statuses, samples);
-  }
-
-  /** A maximum over the remaining groups would need their searches too, so it has no series. */
-  private void collectLagTimes(
-      List<ConsumerGroupTotals> groups,
-      List<SubscriptionStatus> statuses,
-      List<MetricSample> samples)
-      throws IOException {
-    long deadlineNanos = System.nanoTime() + MEASUREMENT_TIMEOUT_NANOS;
-    Map<String, Set<Integer>> laggingTopicIdsByGroup =
-        statuses.stream()
-            .filter(status -> status.lag() > 0)
-            .collect(
-                Collectors.groupingBy(
-                    SubscriptionStatus::consumerGroup,
-                    Collectors.mapping(SubscriptionStatus::topicId, Collectors.toSet())));
-    for (ConsumerGroupTotals group :
-        groups.subList(0, Math.min(MAX_CONSUMER_GROUPS, groups.size()))) {
-      Set<Integer> topicIds = laggingTopicIdsByGroup.get(group.name());
-      if (topicIds == null) {
-        samples.add(new MetricSample(Metric.CONSUMER_LAG_SECONDS, group.name(), 0));
-      } else if (System.nanoTime() - deadlineNanos < 0) {
-        inspector
-            .findLagMs(group.name(), List.copyOf(topicIds))
-            .map(
-                lagMs ->
-                    new MetricSample(Metric.CONSUMER_LAG_SECONDS, group.name(), lagMs / 1000.0))
-            .ifPresent(samples::add);
-      }
-    }
   }
 
   /** A group has a series before its dead-letter topic exists. */

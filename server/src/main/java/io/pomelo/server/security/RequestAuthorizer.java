@@ -34,7 +34,6 @@ import io.pomelo.protocol.growth.DescribeHandoverRequest;
 import io.pomelo.protocol.growth.DescribeLoadRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
-import io.pomelo.protocol.inspection.ListPausedRequest;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.ReportFailuresRequest;
@@ -45,7 +44,6 @@ import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.MoveDeadLettersRequest;
-import io.pomelo.protocol.metadata.PauseSubscriptionsRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.ResetSubscriptionRequest;
 import io.pomelo.protocol.metadata.TopicConfig;
@@ -233,19 +231,13 @@ public final class RequestAuthorizer {
 
       // The handler checks the topic of the record that it finds.
       case LOCATE_MESSAGE -> () -> principal.checkAnyPermission(CONSUME);
-      case GET_KEY_USAGE, DESCRIBE_TOPIC_STATISTICS ->
-          checkBody(ByteBuf::readInt, this::checkTopicSearch);
+      case GET_KEY_USAGE -> checkBody(ByteBuf::readInt, this::checkTopicSearch);
       case NARROW_KEY_SEARCH ->
           checkBody(NarrowKeySearchRequest::decode, search -> checkQueueReadable(search.queueId()));
       case FIND_MESSAGES -> checkBody(FindMessagesRequest::decode, this::checkSearch);
       case LIST_SUBSCRIPTIONS ->
           checkBody(
               ListSubscriptionsRequest::decode, list -> checkGroupVisible(list.consumerGroup()));
-      case LIST_PAUSED_SUBSCRIPTIONS ->
-          checkBody(ListPausedRequest::decode, list -> checkGroupVisible(list.consumerGroup()));
-      case PAUSE_SUBSCRIPTIONS ->
-          checkName(
-              ADMIN_GROUP, source -> PauseSubscriptionsRequest.decode(source).consumerGroup());
       case LIST_QUEUE_PROGRESS, LIST_MEMBERS ->
           checkBody(
               SubscriptionPageRequest::decode,

@@ -55,7 +55,6 @@ import io.pomelo.protocol.growth.DescribeLoadRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
-import io.pomelo.protocol.inspection.ListPausedRequest;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.LocateMessageRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
@@ -69,7 +68,6 @@ import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.MoveDeadLettersRequest;
-import io.pomelo.protocol.metadata.PauseSubscriptionsRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.ResetSubscriptionRequest;
 import io.pomelo.protocol.metadata.TopicConfig;
@@ -474,7 +472,6 @@ class AuthorizationTest {
     bodies.put(FrameType.OPEN_SESSION, new OpenSessionRequest(sessionId, 1, ""));
     bodies.put(FrameType.CLOSE_SESSION, new CloseSessionRequest(sessionId));
     bodies.put(FrameType.PRODUCE, createBatch(sessionId));
-    bodies.put(FrameType.DESCRIBE_TOPIC_STATISTICS, target -> target.writeInt(topicId));
     bodies.put(FrameType.DESCRIBE_LOAD, new DescribeLoadRequest(DescribeLoadRequest.ALL_TOPICS, 1));
     bodies.put(FrameType.NARROW_KEY_SEARCH, new NarrowKeySearchRequest(queueId, 1, 0, 1));
     bodies.put(FrameType.GET_KEY_USAGE, target -> target.writeInt(MessageFilter.ANY));
@@ -543,10 +540,6 @@ class AuthorizationTest {
         FrameType.RESET_SUBSCRIPTION,
         new ResetSubscriptionRequest(operationId, "owner", topic, topicId, 0, List.of()));
     bodies.put(FrameType.DESCRIBE_OPERATIONS, new DescribeOperationsRequest(0, "owner"));
-    bodies.put(
-        FrameType.PAUSE_SUBSCRIPTIONS,
-        new PauseSubscriptionsRequest(operationId, "owner", "", true));
-    bodies.put(FrameType.LIST_PAUSED_SUBSCRIPTIONS, new ListPausedRequest("owner", 0));
     bodies.put(FrameType.DELETE_SUBSCRIPTION, subscription);
     return bodies;
   }

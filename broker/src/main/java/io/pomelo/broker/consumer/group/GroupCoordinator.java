@@ -119,7 +119,6 @@ public final class GroupCoordinator {
     dispatcher.registerCommandHandler(CommandType.RESUME_MEMBER, this::applyResumption);
     FailureReports reports = new FailureReports(context.clock());
     inspector = new GroupInspector(dispatcher, state, leases, reports, expiredOffsets);
-    new PauseInspector(state).registerHandler(dispatcher);
     editor = new SubscriptionEditor(proposer, state, subscriptions, reports, changeFence);
     editor.registerHandlers(dispatcher);
     keyLeases = new KeyLeaseService(context, state);

@@ -93,7 +93,7 @@ final class GroupInspector {
           request.sendResponse(
               subscription == null
                   ? AddresseeState.NO_SUBSCRIPTION
-                  : subscription.getAddresseeState(state.getReconciler().isPaused(id)));
+                  : subscription.getAddresseeState());
         });
   }
 

@@ -204,7 +204,7 @@ public final class SubscriptionEditor {
     TopicMetadata topic = state.getQueueTable().findTopicById(change.subscription().topicId());
     if (topic != null
         && topic.config().backlogPolicy() == BacklogPolicy.DROP
-        && !state.hasActiveMembers(subscription)) {
+        && subscription.getMembers().isEmpty()) {
       throw new PomeloException(
           ErrorCode.SUBSCRIPTION_CONFLICT,
           "topic '%s' has the backlog-policy drop, which may delete the message before its delivery"

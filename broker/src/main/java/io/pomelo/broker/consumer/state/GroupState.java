@@ -83,8 +83,7 @@ public final class GroupState {
             subscription ->
                 registry.getProvisionalIds().contains(subscription.getId())
                     || starts.findStart(subscription.getId()) != null
-                    || suspensions.isSuspended(subscription.getId())
-                    || getReconciler().isPaused(subscription.getId()),
+                    || suspensions.isSuspended(subscription.getId()),
             freeze,
             log::getFormatVersion,
             (subscription, queueId) ->
@@ -168,11 +167,6 @@ public final class GroupState {
     return lowest;
   }
 
-  /** Returns whether {@code subscription} has members, and is not paused. */
-  public boolean hasActiveMembers(Subscription subscription) {
-    return !subscription.getMembers().isEmpty() && !reconciler.isPaused(subscription.getId());
-  }
-
   /** Returns the subscription with the lowest watermark in the queue. */
   public Optional<SubscriptionSummary> findSlowestSubscription(int queueId) {
     TopicQueues topic = directory.findTopicOfQueue(queueId);
@@ -186,7 +180,7 @@ public final class GroupState {
         .map(
             subscription ->
                 new SubscriptionSummary(
-                    subscription.getGroup().getName(), hasActiveMembers(subscription)));
+                    subscription.getGroup().getName(), !subscription.getMembers().isEmpty()));
   }
 
   /**
@@ -300,7 +294,7 @@ public final class GroupState {
     }
     List<Subscription> subscriptions = List.copyOf(topic.getSubscriptions());
     if (topic.hasSameQueues(metadata)
-        || (getFormatVersion() >= FormatVersion.V4 && topic.tryRegroupQueues(metadata))) {
+        || (getFormatVersion() >= FormatVersion.V5 && topic.tryRegroupQueues(metadata))) {
       // Other groups' changes alter the quotas, but a rebalance for each would keep revoking
       // queues.
       topic.updateQuotaOffsets(metadata);

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * queue whose keys are all leased counts toward the quota of the holder. Open and sealed queues are
  * divided separately, because only the open ones carry new traffic.
  *
- * <p>From format version 4, each member's queues are spread over the hashes, so a move takes about
+ * <p>From format version 5, each member's queues are spread over the hashes, so a move takes about
  * as many from each member, and those that stay need not change their owners.
  */
 public final class QueueAssigner {
@@ -79,7 +79,7 @@ public final class QueueAssigner {
           computeQuotas(
               subscription.getQueues().getTopicId(), slotSet, members.size(), stayingRanks);
       int[] slots =
-          formatVersion.getAsInt() < FormatVersion.V4
+          formatVersion.getAsInt() < FormatVersion.V5
                   || slotSet.getSlots().length < MIN_INTERLEAVED_QUEUES
               ? slotSet.getSlots()
               : slotSet.getInterleavedSlots();
@@ -93,7 +93,7 @@ public final class QueueAssigner {
     int slotCount = subscription.getQueues().getSlotCount();
     int[] queueCounts = new int[subscription.getMembers().size()];
     int shareCount = slotCount / Math.max(1, queueCounts.length);
-    if (formatVersion.getAsInt() < FormatVersion.V4
+    if (formatVersion.getAsInt() < FormatVersion.V5
         || shareCount < TOLERANCE_DIVISOR
         || !subscription.getQueues().hasOneQueuePerKey()) {
       return false;

@@ -120,12 +120,12 @@ public final class Subscription {
     updateAccounting();
   }
 
-  public AddresseeState getAddresseeState(boolean isPaused) {
+  public AddresseeState getAddresseeState() {
     if (!members.stream().allMatch(Member::obeysKeyLeases)) {
       return AddresseeState.OUTDATED_MEMBER;
     }
     if (!members.isEmpty() || getSelfAssignment().getMemberCount() > 0) {
-      return isPaused ? AddresseeState.STOPPED_UP_TO_DATE : AddresseeState.RUNNING;
+      return AddresseeState.RUNNING;
     }
     return wasLastMemberUpToDate ? AddresseeState.STOPPED_UP_TO_DATE : AddresseeState.STOPPED;
   }

@@ -74,11 +74,6 @@ public final class SubscriptionReconciler {
     return table.findSubscription(id.consumerGroup(), id.topicId());
   }
 
-  public boolean isPaused(SubscriptionId id) {
-    SubscriptionMetadata metadata = findMetadata(id);
-    return metadata != null && metadata.isPaused();
-  }
-
   /** Returns one refused subscription of each topic that has any, by topic id. */
   public Map<Integer, SubscriptionId> getRefusedIds() {
     return Collections.unmodifiableMap(refusedIdsByTopicId);
@@ -133,7 +128,6 @@ public final class SubscriptionReconciler {
           previousTopic
               .byConsumerGroup()
               .forEach((name, old) -> applyChange(new SubscriptionId(name, entry.getKey()), old));
-          applyPauses(entry.getKey(), previousTopic);
         }
       }
     }
@@ -161,22 +155,6 @@ public final class SubscriptionReconciler {
     } else {
       starts.cancelStart(subscription);
     }
-  }
-
-  private void applyPauses(int topicId, TopicSubscriptions previousTopic) {
-    TopicQueues topic = directory.findTopic(topicId);
-    for (Subscription subscription :
-        topic == null ? List.<Subscription>of() : topic.getSubscriptions()) {
-      SubscriptionMetadata previous =
-          previousTopic.byConsumerGroup().get(subscription.getId().consumerGroup());
-      boolean wasPaused = previous != null && previous.isPaused();
-      if (isPaused(subscription.getId())) {
-        state.getAssigner().revokeAllQueues(subscription);
-      } else if (wasPaused) {
-        state.getAssigner().rebalanceQueues(subscription);
-      }
-    }
-    state.publishChanges();
   }
 
   private void createSubscriptions(int topicId) {

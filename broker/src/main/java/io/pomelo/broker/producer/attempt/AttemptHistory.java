@@ -141,7 +141,7 @@ public final class AttemptHistory implements BrokerComponent {
     if (isTransactional && attempt.bornAtMs() >= stored.bornAtMs()) {
       // Check immunity must cover the local transaction, which starts after the last attempt.
       transactions.restartAge(moves.findPosition(stored), timestampMs);
-      if (context.log().getFormatVersion() >= FormatVersion.V4) {
+      if (context.log().getFormatVersion() >= FormatVersion.V5) {
         // A late attempt from between the two would otherwise roll the transaction back.
         calls.setBornAtMs(Objects.requireNonNull(attempt.callId()), attempt.bornAtMs());
       }
@@ -176,7 +176,9 @@ public final class AttemptHistory implements BrokerComponent {
 
   /** Makes the attempts that are pipelined behind this one overtaken too. */
   public void addOvertakenAttempt(SendAttempt attempt) {
-    order.addOvertakenAttempt(attempt);
+    if (context.log().getFormatVersion() >= FormatVersion.V5) {
+      order.addOvertakenAttempt(attempt);
+    }
   }
 
   /** Returns whether the client may have given up the attempt, and continued with another. */
@@ -386,10 +388,11 @@ public final class AttemptHistory implements BrokerComponent {
           TRACKING_SECTION,
           List.of(
               calls.captureRoutingKeys(),
-              order.captureTracking(),
+              order.captureEvictions(),
               timers.captureState(),
               fences.captureState(),
-              halves.captureState()));
+              halves.captureState(),
+              order.capturePipelines()));
     }
   }
 
@@ -406,10 +409,11 @@ public final class AttemptHistory implements BrokerComponent {
     ByteBuf tracking = checkpoint.getSection(TRACKING_SECTION);
     if (tracking != null) {
       calls.restoreRoutingKeys(tracking);
-      order.restoreTracking(tracking);
+      order.restoreEvictions(tracking);
       timers.restoreState(tracking);
       fences.restoreState(tracking);
       halves.restoreState(tracking);
+      order.addPipelines(tracking);
     }
   }
 

@@ -9,6 +9,7 @@ import io.pomelo.broker.shard.MovingShard;
 import io.pomelo.broker.shard.ShardOwnership;
 import io.pomelo.broker.shard.StateParts;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -74,6 +75,7 @@ public final class AttemptMoves implements MoveParticipant {
     fences.exportState(state, nowMs);
     // The target ignores those whose transactions it has not imported.
     Wire.writeList(state, halves.listPositions().stream().map(this::getOriginalId).toList());
+    order.capturePipelines().encode(state);
     return StateParts.splitBytes(state);
   }
 
@@ -91,6 +93,9 @@ public final class AttemptMoves implements MoveParticipant {
     fences.importState(state);
     for (GlobalRecordId id : Wire.readList(state, GlobalRecordId::decode)) {
       halves.addImportedHalfMessage(ownership.getImportedIds().findPosition(id, -1));
+    }
+    if (context.log().getFormatVersion() >= FormatVersion.V5) {
+      order.addPipelines(state);
     }
   }
 

@@ -58,7 +58,7 @@ final class AttemptOrder {
 
   /**
    * The pairs of a connection and an order scope whose latest attempt was overtaken, the oldest
-   * first. It is empty below format version 4.
+   * first. It is empty below format version 5.
    */
   private final SequencedSet<Long> overtakenPipelineIds = new LinkedHashSet<>();
 
@@ -156,19 +156,28 @@ final class AttemptOrder {
         .forEach(attempt -> attemptsByOrderScopeId.put(attempt.timing().orderScopeId(), attempt));
   }
 
-  /** Captures the tables that format version 4 adds. */
-  Encodable captureTracking() {
+  Encodable captureEvictions() {
     List<LatestAttempt> evictedScopes = List.copyOf(evictedScopesByClientId.values());
-    List<Long> pipelineIds = List.copyOf(overtakenPipelineIds);
-    return target -> {
-      Wire.writeList(target, evictedScopes);
-      Wire.writeList(target, pipelineIds, ByteBuf::writeLong);
-    };
+    return target -> Wire.writeList(target, evictedScopes);
   }
 
-  void restoreTracking(ByteBuf source) {
+  void restoreEvictions(ByteBuf source) {
     restoreClients(source, evictedScopesByClientId);
-    overtakenPipelineIds.addAll(Wire.readList(source, ByteBuf::readLong));
+  }
+
+  /** Captures the end of a checkpoint section or of a moving state. It has no bytes if empty. */
+  Encodable capturePipelines() {
+    List<Long> pipelineIds = List.copyOf(overtakenPipelineIds);
+    return pipelineIds.isEmpty()
+        ? Encodable.EMPTY
+        : target -> Wire.writeList(target, pipelineIds, ByteBuf::writeLong);
+  }
+
+  /** Reads what {@link #capturePipelines} has written. */
+  void addPipelines(ByteBuf source) {
+    if (source.isReadable()) {
+      Wire.readList(source, ByteBuf::readLong).forEach(this::addOvertakenPipeline);
+    }
   }
 
   /** Writes the entries that can still show an attempt to be overtaken. They belong to no shard. */
@@ -181,7 +190,6 @@ final class AttemptOrder {
               .filter(attempt -> timestampMs - attempt.storedAtMs() < CLIENT_RETENTION_MS)
               .toList());
     }
-    Wire.writeList(target, overtakenPipelineIds, ByteBuf::writeLong);
   }
 
   void importState(ByteBuf source) {
@@ -197,7 +205,6 @@ final class AttemptOrder {
         mergeAttempt(evictedScopesByClientId, evicted.timing().clientId(), evicted);
       }
     }
-    Wire.readList(source, ByteBuf::readLong).forEach(this::addOvertakenPipeline);
   }
 
   /**

@@ -15,9 +15,6 @@ const createTotalsColumns = (missingGroupIds) => [
 ];
 
 function renderState(group, missingGroupIds) {
-  if (group.paused) {
-    return createBadge('warning', 'paused');
-  }
   if (group.blocked_key_count > 0) {
     return createBadge('error', 'handler failing');
   }
