@@ -437,7 +437,7 @@ class ObjectStorageTest {
         .isEqualTo(messageIds.subList(firstNumber, messageIds.size()));
   }
 
-  private static String runCommand(int expectedExitCode, String... arguments) {
+  static String runCommand(int expectedExitCode, String... arguments) {
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, /* autoFlush= */ true);
     int exitCode =

@@ -29,15 +29,32 @@ public final class MemoryObjectStore implements ObjectStore {
   }
 
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private final NavigableMap<String, byte[]> substituteObjects = new TreeMap<>();
   private final Map<String, Integer> hashesByUsedKey = new HashMap<>();
   private final List<Runnable> delayedRequests = new ArrayList<>();
   private Supplier<Fault> faults = () -> Fault.NONE;
+  private boolean isSubstituted;
+  private String location = "memory:";
   private long readCount;
   private long readBytes;
 
   /** {@code source} is asked once for each request. */
   public void setFaults(Supplier<Fault> source) {
     faults = source;
+  }
+
+  /** Directs requests to other, initially no objects, as an unmounted volume does. */
+  public void setSubstituted(boolean isSubstituted) {
+    this.isSubstituted = isSubstituted;
+  }
+
+  /** Changes the start of all URLs, as another setting does. */
+  public void setLocation(String location) {
+    this.location = location;
+  }
+
+  public NavigableMap<String, byte[]> getSubstituteObjects() {
+    return substituteObjects;
   }
 
   public void completeDelayedRequests() {
@@ -64,20 +81,22 @@ public final class MemoryObjectStore implements ObjectStore {
     if (hashesByUsedKey.computeIfAbsent(key, _ -> Arrays.hashCode(copy)) != Arrays.hashCode(copy)) {
       throw new AssertionError("key " + key + " is reused for another content");
     }
-    runRequest(key, () -> objects.put(key, copy));
+    Map<String, byte[]> target = getAddressedObjects();
+    runRequest(key, () -> target.put(key, copy));
   }
 
   @Override
   public void putObjectIfAbsent(String key, byte[] content) throws ObjectStoreException {
     byte[] copy = content.clone();
-    runRequest(key, () -> objects.putIfAbsent(key, copy));
+    Map<String, byte[]> target = getAddressedObjects();
+    runRequest(key, () -> target.putIfAbsent(key, copy));
   }
 
   @Override
   public byte[] readRange(String key, long offset, int length) throws ObjectStoreException {
     runRequest(key, () -> readCount++);
     readBytes += length;
-    byte[] content = objects.get(key);
+    byte[] content = getAddressedObjects().get(key);
     if (content == null) {
       throw new ObjectStoreException(Reason.MISSING, formatUrl(key), "");
     }
@@ -90,7 +109,7 @@ public final class MemoryObjectStore implements ObjectStore {
   @Override
   public List<String> listKeys(String prefix, String previousKey) throws ObjectStoreException {
     runRequest(prefix, () -> {});
-    return objects.tailMap(previousKey, false).keySet().stream()
+    return getAddressedObjects().tailMap(previousKey, false).keySet().stream()
         .filter(key -> key.startsWith(prefix))
         .limit(PAGE_KEYS)
         .toList();
@@ -98,12 +117,17 @@ public final class MemoryObjectStore implements ObjectStore {
 
   @Override
   public void deleteObjects(List<String> keys) throws ObjectStoreException {
-    runRequest(keys.getFirst(), () -> keys.forEach(objects::remove));
+    Map<String, byte[]> target = getAddressedObjects();
+    runRequest(keys.getFirst(), () -> keys.forEach(target::remove));
   }
 
   @Override
   public String formatUrl(String key) {
-    return "memory:" + key;
+    return location + key;
+  }
+
+  private NavigableMap<String, byte[]> getAddressedObjects() {
+    return isSubstituted ? substituteObjects : objects;
   }
 
   private void runRequest(String key, Runnable effect) throws ObjectStoreException {

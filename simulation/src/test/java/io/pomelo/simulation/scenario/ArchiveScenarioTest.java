@@ -1,0 +1,67 @@
+package io.pomelo.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.broker.core.BrokerOptions;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.storage.archive.Manifest;
+import io.pomelo.storage.archive.ManifestTree;
+import io.pomelo.storage.object.MemoryObjectStore;
+import io.pomelo.storage.object.ObjectStoreException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Any member may be promoted, so it must be able to read what its own manifest lists. */
+class ArchiveScenarioTest {
+  private static final String TOPIC = "clicks";
+
+  private final Scenario scenario =
+      new Scenario(1, new BrokerOptions(4 << 20, 16 << 20), Scenario.REPLICA_OPTIONS);
+
+  @Test
+  @ExpectedFailure(bug = "archive-promotion-loses-archived-backlog", message = "is missing")
+  void objectsStayUntilAStoppedMemberHasTheirRemoval() throws ObjectStoreException {
+    MemoryObjectStore store = scenario.cluster.addObjectStore().getStore();
+    for (Machine machine : scenario.cluster.getMachines()) {
+      Scenario.stopNode(machine).run();
+      scenario.awaitRecovery();
+    }
+    ScriptedTopic topic = new ScriptedTopic(scenario, TOPIC, 1);
+    for (int count = 0; count < 40; count++) {
+      topic.sendBodies(Collections.nCopies(16, "x".repeat(16 << 10)));
+      scenario.runForMs(100);
+    }
+    scenario.runForMs(3000);
+    Machine survivor = scenario.listFollowers().getFirst();
+    Manifest manifest = Scenario.getReplica(survivor).getStateMachine().getArchive().getManifest();
+    assertThat(manifest.entries()).isNotEmpty();
+    Set<String> keys = Set.copyOf(store.getObjects().tailMap("group-").headMap("h").keySet());
+
+    Runnable restart = Scenario.stopNode(survivor);
+    scenario.awaitResult(new ScriptedClient(scenario).client.newAdminClient().deleteTopicAsync(TOPIC));
+    scenario.runForMs(30_000);
+    ManifestTree.checkObjects(store, 0, manifest);
+
+    // The next leader knows nothing about the stopped member.
+    Scenario.stopNode(scenario.awaitLeader()).run();
+    scenario.runForMs(90_000);
+    ManifestTree.checkObjects(store, 0, manifest);
+    assertThat(listIssues())
+        .anyMatch(issue -> issue.contains("waits for node " + survivor.getConfig().nodeId()));
+
+    restart.run();
+    scenario.runUntil(
+        "the objects are deleted", () -> Collections.disjoint(keys, store.getObjects().keySet()));
+    assertThat(listIssues()).noneMatch(issue -> issue.contains("waits for node"));
+  }
+
+  private List<String> listIssues() {
+    return Scenario.getReplica(scenario.awaitLeader()).getStateMachine().listHealthIssues().stream()
+        .map(HealthIssue::message)
+        .toList();
+  }
+}
