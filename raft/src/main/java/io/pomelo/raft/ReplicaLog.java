@@ -11,6 +11,7 @@ import io.pomelo.raft.state.LocalHealth;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 
@@ -151,6 +152,15 @@ final class ReplicaLog implements ReplicatedLog {
   @Override
   public long getStandbyLagMs() {
     return region.getStandbyLagMs();
+  }
+
+  @Override
+  public List<Integer> listMembersLacking(long position) {
+    Leader leader = leadership.findLeader();
+    return group.getMembership().getNodeIds().stream()
+        .filter(
+            nodeId -> leader == null || leader.getQuorum().getDurablePosition(nodeId) <= position)
+        .toList();
   }
 
   @Override

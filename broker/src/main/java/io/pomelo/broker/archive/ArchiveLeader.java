@@ -2,7 +2,6 @@ package io.pomelo.broker.archive;
 
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
-import io.pomelo.storage.object.ObjectStoreException;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.UUID;
@@ -55,7 +54,7 @@ final class ArchiveLeader {
     this.state = state;
     this.client = client;
     this.disk = disk;
-    collector = new GarbageCollector(context, state, client);
+    collector = new GarbageCollector(context, queues, state, client);
   }
 
   void poll() {
@@ -73,7 +72,10 @@ final class ArchiveLeader {
     }
     nextCheckMs = nowMs + CHECK_INTERVAL_MS;
     long wallTimeMs = context.log().getMajorityWallTimeMs();
-    if (operation == null && (!hasOpened || state.hasExpiredPin(wallTimeMs))) {
+    if (operation == null
+        && (!hasOpened
+            || state.hasExpiredPin(wallTimeMs)
+            || !state.isOpenIn(storeId, client.getLocation()))) {
       openArchive(storeId, wallTimeMs);
       return;
     }
@@ -96,8 +98,8 @@ final class ArchiveLeader {
   }
 
   @Nullable String findDeletionFailure() {
-    ObjectStoreException failure = collector.getFailure();
-    return failure == null ? sweepFailure : failure.getMessage();
+    String failure = collector.findFailure();
+    return failure == null ? sweepFailure : failure;
   }
 
   boolean isDeletionPending() {
@@ -116,13 +118,14 @@ final class ArchiveLeader {
   }
 
   private void openArchive(UUID storeId, long wallTimeMs) {
-    if (state.getStoreId() != null && !storeId.equals(state.getStoreId())) {
+    UUID requiredStoreId = state.findRequiredStoreId(client.getLocation(), wallTimeMs);
+    if (requiredStoreId != null && !storeId.equals(requiredStoreId)) {
       // The check has preceded another leader's opening.
       client.requestCheck();
       return;
     }
     hasOpened = true;
-    proposedPosition = state.proposeOpening(storeId, wallTimeMs);
+    proposedPosition = state.proposeOpening(storeId, client.getLocation(), wallTimeMs);
     collector.scheduleScans();
   }
 
@@ -152,17 +155,25 @@ final class ArchiveLeader {
       return false;
     }
     Operation upload = beginOperation(/* isSweep= */ false);
+    long limitPosition = startPosition + Math.min(availableBytes, segmentBytes);
+    client.submitCheck(upload, () -> startUpload(upload, limitPosition));
+    return true;
+  }
+
+  private void startUpload(Operation upload, long limitPosition) {
+    if (upload.hasEnded()) {
+      return;
+    }
     new LogTimeWalk(
             context,
             queues.getTimeline(),
             getArchivedPosition(),
-            startPosition + Math.min(availableBytes, segmentBytes),
+            limitPosition,
             upload::hasEnded,
             (times, endPosition) ->
                 new SegmentUpload(context, queues, state, client, upload, times, endPosition)
                     .advanceUpload())
         .advanceWalk();
-    return true;
   }
 
   private boolean tryStartSweep(long nowMs, long wallTimeMs) {
@@ -186,7 +197,8 @@ final class ArchiveLeader {
   private Operation beginOperation(boolean isSweep) {
     isSweeping = isSweep;
     proposedPosition = NO_POSITION;
-    operation = new Operation(state.getOwnerId(), state.getEpoch(), finishedNumber + 1);
+    operation =
+        new Operation(state.getMarker(), state.getOwnerId(), state.getEpoch(), finishedNumber + 1);
     return operation;
   }
 

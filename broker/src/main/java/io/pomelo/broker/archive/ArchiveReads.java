@@ -10,6 +10,7 @@ import io.pomelo.storage.index.ArchiveIndex;
 import io.pomelo.storage.index.ArchivedRows;
 import io.pomelo.storage.index.RemoteIndex;
 import io.pomelo.storage.object.ObjectStoreException;
+import io.pomelo.storage.object.StoreMarker;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -183,6 +184,8 @@ final class ArchiveReads implements ArchiveIndex {
     private final Consumer<IOException> onFailure;
     private final long deadlineMs;
     private final Manifest manifest = state.getManifest();
+    private final @Nullable StoreMarker marker =
+        state.getStoreId() == null ? null : state.getMarker();
 
     /** Spares the store's threads the reads that have timed out while they waited. */
     private volatile boolean hasFailed;
@@ -209,7 +212,15 @@ final class ArchiveReads implements ArchiveIndex {
       if (hasFailed) {
         throw new ObjectStoreException(ObjectStoreException.Reason.UNAVAILABLE, "", "");
       }
-      return query.runQuery(client.getReader(), manifest);
+      try {
+        return query.runQuery(client.getReader(), manifest);
+      } catch (ObjectStoreException e) {
+        // In another store, every object is missing.
+        if (e.isOfOneObject() && marker != null) {
+          marker.checkPresence(client.getStore());
+        }
+        throw e;
+      }
     }
 
     private void finishRead(T result) {
@@ -225,7 +236,6 @@ final class ArchiveReads implements ArchiveIndex {
         return;
       }
       long nowMs = context.clock().getMonotonicMs();
-      // In a wrong store, every object is missing.
       ObjectStoreException cause = Objects.requireNonNullElse(client.getCheckFailure(), failure);
       if (!cause.isOfOneObject()) {
         outage = String.valueOf(cause.getMessage());

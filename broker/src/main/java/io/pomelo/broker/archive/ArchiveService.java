@@ -156,7 +156,9 @@ public final class ArchiveService implements BrokerComponent {
     if (client == null || queues.getExclusion().isExcluded()) {
       return;
     }
-    client.checkMarkerIfDue(queues.getMetadata().getClusterId(), state.getStoreId());
+    client.checkMarkerIfDue(
+        queues.getMetadata().getClusterId(),
+        () -> state.findRequiredStoreId(client.getLocation(), context.clock().getWallTimeMs()));
     if (leader != null && canUpload()) {
       leader.poll();
     }

@@ -8,6 +8,7 @@ import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
@@ -18,9 +19,11 @@ import io.pomelo.storage.archive.Manifest;
 import io.pomelo.storage.archive.SegmentDirectory;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.object.StoreMarker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -59,6 +62,9 @@ final class ArchiveState {
   /** Null until a leader has opened the archive. */
   private @Nullable UUID storeId;
 
+  /** The last leader's setting of that store. Empty below {@link FormatVersion#V5}. */
+  private String location = "";
+
   private long ownerId;
 
   /** The one in which {@link #ownerId} was chosen. */
@@ -84,6 +90,7 @@ final class ArchiveState {
       manifest = Manifest.decode(section);
       totalBytesByTopicId = SegmentDirectory.decodeTopicBytes(section);
       pins.addAll(Wire.readList(section, Pin::decode));
+      location = readLocation(section);
     }
     Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerCommandHandler(CommandType.OPEN_ARCHIVE, this::applyOpening);
@@ -95,6 +102,44 @@ final class ArchiveState {
 
   @Nullable UUID getStoreId() {
     return storeId;
+  }
+
+  /**
+   * Returns the store that a node with the setting {@code nodeLocation} must find there, or null if
+   * it may use any. Only another setting changes an unused store: if the marker disappears from the
+   * same location, a volume may be unmounted, whose next mount would hide the uploads.
+   */
+  @Nullable UUID findRequiredStoreId(String nodeLocation, long nowMs) {
+    boolean hasPin =
+        restoreGeneration == context.recordIds().getRestoreGeneration()
+            && pins.stream().anyMatch(pin -> pin.endMs() > nowMs);
+    return isLocationRecorded()
+            && !nodeLocation.equals(location)
+            && manifest.entries().isEmpty()
+            && !hasPin
+        ? null
+        : storeId;
+  }
+
+  /** Returns whether the last opening has recorded this store. */
+  boolean isOpenIn(UUID verifiedStoreId, String nodeLocation) {
+    return verifiedStoreId.equals(storeId)
+        && (!isLocationRecorded() || nodeLocation.equals(location));
+  }
+
+  /** The archive must have been opened. */
+  StoreMarker getMarker() {
+    return new StoreMarker(queues.getMetadata().getClusterId(), Objects.requireNonNull(storeId));
+  }
+
+  /** Returns whether the owner's group has never been restored, and so has inherited no files. */
+  boolean isOriginalOwner() {
+    return restoreGeneration == 0;
+  }
+
+  /** Returns -1 if no update has removed a file. */
+  long getLastRemovalPosition() {
+    return lastRemovalPosition;
   }
 
   long getOwnerId() {
@@ -130,7 +175,7 @@ final class ArchiveState {
    * Begins an epoch, which makes all unlisted files of earlier ones garbage, and drops the pins
    * that have ended by {@code nowMs}. Returns the command's position.
    */
-  long proposeOpening(UUID verifiedStoreId, long nowMs) {
+  long proposeOpening(UUID verifiedStoreId, String nodeLocation, long nowMs) {
     long newOwnerId = context.random().nextLong();
     return context
         .proposer()
@@ -139,6 +184,9 @@ final class ArchiveState {
             body -> {
               Wire.writeUuid(body, verifiedStoreId);
               body.writeLong(newOwnerId).writeLong(nowMs);
+              if (isLocationRecorded()) {
+                Wire.writeString(body, nodeLocation);
+              }
             });
   }
 
@@ -161,7 +209,18 @@ final class ArchiveState {
           manifest.encode(section);
           SegmentDirectory.encodeTopicBytes(section, totalBytesByTopicId);
           Wire.writeList(section, pins);
+          if (!location.isEmpty()) {
+            Wire.writeString(section, location);
+          }
         });
+  }
+
+  private boolean isLocationRecorded() {
+    return context.log().getFormatVersion() >= FormatVersion.V5;
+  }
+
+  private static String readLocation(ByteBuf source) {
+    return source.isReadable() ? Wire.readString(source) : "";
   }
 
   /** The group that a backup came from may still run, so a restored one becomes a new owner. */
@@ -181,6 +240,7 @@ final class ArchiveState {
       pins.clear();
     }
     storeId = verifiedStoreId;
+    location = readLocation(command.body());
     epoch = context.recordIds().toId(command.position());
     pins.removeIf(pin -> pin.endMs() <= nowMs);
     return true;

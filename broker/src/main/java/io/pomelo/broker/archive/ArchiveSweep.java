@@ -9,6 +9,7 @@ import io.pomelo.storage.archive.SegmentDirectory;
 import io.pomelo.storage.index.ArchivedRows;
 import io.pomelo.storage.index.StoredRows;
 import io.pomelo.storage.object.ObjectStoreException;
+import io.pomelo.storage.object.StoreMarker;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -70,7 +71,7 @@ final class ArchiveSweep {
   }
 
   /** Blocks. Returns null after the last segment. */
-  private @Nullable Segment readSegment(Manifest manifest, long minPosition)
+  private @Nullable Segment readSegment(StoreMarker marker, Manifest manifest, long minPosition)
       throws ObjectStoreException {
     ManifestTree tree = client.getReader().getTree();
     long index = tree.findSegmentAbove(manifest, minPosition);
@@ -82,6 +83,8 @@ final class ArchiveSweep {
       return new Segment(entry, client.getReader().readDirectory(entry));
     } catch (ObjectStoreException e) {
       if (e.isOfOneObject()) {
+        // In another store, every object is missing.
+        marker.checkPresence(client.getStore());
         return new Segment(entry, null);
       }
       throw e;
@@ -106,7 +109,9 @@ final class ArchiveSweep {
       }
       long minPosition = position;
       client.<@Nullable Segment>submitWork(
-          () -> readSegment(manifest, minPosition), this::visitSegment, operation::failWith);
+          () -> readSegment(operation.getMarker(), manifest, minPosition),
+          this::visitSegment,
+          operation::failWith);
     }
 
     private void visitSegment(@Nullable Segment segment) {
@@ -199,7 +204,8 @@ final class ArchiveSweep {
         operation.finishWith(null);
         return;
       }
-      client.submitWork(
+      client.submitEdit(
+          operation,
           () ->
               client
                   .getReader()
@@ -207,21 +213,19 @@ final class ArchiveSweep {
                   .removeSegments(
                       manifest, deadPositions, operation::createId, operation::addRemovedFile),
           rest ->
-              operation.finishWith(
-                  new ArchiveUpdate(
-                      rest,
-                      /* isRemoval= */ !deadPositions.isEmpty(),
-                      archived.getEndPosition(),
-                      startOffsetsByStream.entrySet().stream()
-                          .map(
-                              start ->
-                                  new ArchivedRows.StreamRange(
-                                      start.getKey(),
-                                      start.getValue(),
-                                      archived.getEndOffset(start.getKey())))
-                          .toList(),
-                      state.getTotalBytesByTopicId())),
-          operation::failWith);
+              new ArchiveUpdate(
+                  rest,
+                  /* isRemoval= */ !deadPositions.isEmpty(),
+                  archived.getEndPosition(),
+                  startOffsetsByStream.entrySet().stream()
+                      .map(
+                          start ->
+                              new ArchivedRows.StreamRange(
+                                  start.getKey(),
+                                  start.getValue(),
+                                  archived.getEndOffset(start.getKey())))
+                      .toList(),
+                  state.getTotalBytesByTopicId()));
     }
   }
 }

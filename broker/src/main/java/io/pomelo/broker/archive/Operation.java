@@ -1,6 +1,7 @@
 package io.pomelo.broker.archive;
 
 import io.pomelo.storage.archive.FileId;
+import io.pomelo.storage.object.StoreMarker;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * a failure. After its end, which a loss of leadership brings about, its callbacks do nothing.
  */
 final class Operation {
+  private final StoreMarker marker;
   private final long ownerId;
   private final long epoch;
   private final long number;
@@ -22,10 +24,21 @@ final class Operation {
   private @Nullable ArchiveUpdate update;
   private @Nullable IOException failure;
 
-  Operation(long ownerId, long epoch, long number) {
+  Operation(StoreMarker marker, long ownerId, long epoch, long number) {
+    this.marker = marker;
     this.ownerId = ownerId;
     this.epoch = epoch;
     this.number = number;
+  }
+
+  /** Returns the marker of the store that has the archive. */
+  StoreMarker getMarker() {
+    return marker;
+  }
+
+  /** Any thread may call this. */
+  boolean hasCreated(FileId id) {
+    return id.ownerId() == ownerId && id.epoch() == epoch && id.number() == number;
   }
 
   /** Any thread may call this. */

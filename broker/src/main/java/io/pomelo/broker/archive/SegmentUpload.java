@@ -124,7 +124,8 @@ final class SegmentUpload {
     totalBytesByTopicId.keySet().removeIf(topicId -> queues.findTopicById(topicId) == null);
     Manifest manifest = state.getManifest();
     long startPosition = archived.getEndPosition();
-    client.submitWork(
+    client.submitEdit(
+        operation,
         () ->
             writer.isEmpty()
                 ? manifest
@@ -136,10 +137,8 @@ final class SegmentUpload {
                         writer.finishSegment(client.getStore(), startPosition, totalBytesByTopicId),
                         operation::createId),
         extended ->
-            operation.finishWith(
-                new ArchiveUpdate(
-                    extended, /* isRemoval= */ false, endPosition, ranges, totalBytesByTopicId)),
-        operation::failWith);
+            new ArchiveUpdate(
+                extended, /* isRemoval= */ false, endPosition, ranges, totalBytesByTopicId));
   }
 
   private void finishStream(int stream, long endOffset) {

@@ -3,6 +3,7 @@ package io.pomelo.broker.archive;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.storage.archive.ArchiveLimits;
 import io.pomelo.storage.archive.ArchiveReader;
+import io.pomelo.storage.archive.Manifest;
 import io.pomelo.storage.object.ObjectStore;
 import io.pomelo.storage.object.ObjectStoreException;
 import io.pomelo.storage.object.StoreConnection;
@@ -10,6 +11,8 @@ import io.pomelo.storage.object.StoreMarker;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +34,7 @@ final class StoreClient {
   private final BrokerContext context;
   private final ObjectStore store;
   private final StoreConnection connection;
+  private final String location;
   private final ArchiveLimits limits;
   private final ArchiveReader reader;
   private boolean isClosed;
@@ -46,6 +50,7 @@ final class StoreClient {
     this.context = context;
     store = new MeteredStore(unmetered.store(), metrics);
     connection = new StoreConnection(store, unmetered.readers(), unmetered.writers());
+    location = unmetered.store().formatLocation();
     limits =
         ArchiveLimits.deriveFrom(
             context.options().memoryBudgetBytes(), context.options().diskBudgetBytes());
@@ -54,6 +59,10 @@ final class StoreClient {
 
   ObjectStore getStore() {
     return store;
+  }
+
+  String getLocation() {
+    return location;
   }
 
   ArchiveLimits getLimits() {
@@ -84,6 +93,30 @@ final class StoreClient {
     submitTask(connection.writers(), task, onSuccess, onFailure);
   }
 
+  /** Runs {@code onPresent} if the store has the marker of {@code operation}, or else fails it. */
+  void submitCheck(Operation operation, Runnable onPresent) {
+    submitWork(() -> checkMarker(operation.getMarker()), _ -> onPresent.run(), operation::failWith);
+  }
+
+  /**
+   * Runs the last task of {@code operation}, which returns the new manifest. The operation ends
+   * with its update only if the archive's store has all new objects: a write also succeeds in
+   * another store that was temporarily at the same URL.
+   */
+  void submitEdit(
+      Operation operation, Task<Manifest> edit, Function<Manifest, ArchiveUpdate> updateFactory) {
+    submitWork(
+        () -> {
+          Manifest manifest = edit.runTask();
+          checkMarker(operation.getMarker());
+          reader.getTree().checkNewFiles(manifest, operation::hasCreated);
+          checkMarker(operation.getMarker());
+          return manifest;
+        },
+        manifest -> operation.finishWith(updateFactory.apply(manifest)),
+        operation::failWith);
+  }
+
   /** Makes the store count as unverified until the next check. */
   void requestCheck() {
     verifiedStoreId = null;
@@ -93,18 +126,23 @@ final class StoreClient {
   /**
    * Reads the store's marker if that is due, and writes one into a store that is new.
    *
-   * @param storeId the store that has the group's archive, or null before its opening
+   * @param requiredStoreId supplies the store that has the group's archive, or null if any may
+   *     become it
    */
-  void checkMarkerIfDue(UUID clusterId, @Nullable UUID storeId) {
+  void checkMarkerIfDue(UUID clusterId, Supplier<@Nullable UUID> requiredStoreId) {
     if (isChecking || context.clock().getMonotonicMs() < nextCheckMs) {
       return;
     }
     isChecking = true;
+    UUID storeId = requiredStoreId.get();
     StoreMarker candidate =
         new StoreMarker(
             clusterId, new UUID(context.random().nextLong(), context.random().nextLong()));
     submitWork(
-        () -> storeId == null ? candidate.claimStore(store) : findMarker(clusterId, storeId),
+        () ->
+            storeId == null
+                ? candidate.claimStore(store)
+                : checkMarker(new StoreMarker(clusterId, storeId)),
         marker -> finishCheck(marker.storeId(), null),
         failure -> finishCheck(null, failure));
   }
@@ -113,17 +151,8 @@ final class StoreClient {
     isClosed = true;
   }
 
-  private StoreMarker findMarker(UUID clusterId, UUID storeId) throws ObjectStoreException {
-    StoreMarker marker = StoreMarker.readMarker(store);
-    if (marker != null) {
-      marker.checkCluster(store, clusterId);
-    }
-    if (marker == null || !marker.storeId().equals(storeId)) {
-      throw new ObjectStoreException(
-          ObjectStoreException.Reason.REFUSED,
-          store.formatUrl(""),
-          "it is not the store that has this group's history; give all nodes the same object-store");
-    }
+  private StoreMarker checkMarker(StoreMarker marker) throws ObjectStoreException {
+    marker.checkPresence(store);
     return marker;
   }
 

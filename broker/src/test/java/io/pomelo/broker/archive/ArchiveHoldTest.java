@@ -5,7 +5,6 @@ import static io.pomelo.broker.archive.ArchiveFixture.HOUR_MS;
 import static io.pomelo.broker.archive.ArchiveFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.protocol.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
@@ -22,7 +21,6 @@ class ArchiveHoldTest {
 
   /** The fixture is deterministic, so the second one is a copy, and the test shares the objects. */
   @Test
-  @ExpectedFailure(bug = "archive-backup-and-copy-lose-objects", message = "is missing")
   void originalKeepsObjectsUntilItsRestoredCopyHasRemovedThem() {
     try (ArchiveFixture copy = new ArchiveFixture()) {
       for (ArchiveFixture fixture : List.of(original, copy)) {

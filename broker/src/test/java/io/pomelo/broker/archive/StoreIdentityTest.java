@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.BrokerCluster;
 import io.pomelo.broker.BrokerFixture;
-import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.history.PinArchiveRequest;
 import io.pomelo.protocol.metadata.TopicConfig;
@@ -29,7 +29,6 @@ class StoreIdentityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "archive-unmounted-store-loses-messages", message = "is missing")
   void substitutedStoreReceivesNothingAndIsReported() {
     fixture.createTopic();
     fixture.sendMessages(DISK_MESSAGES);
@@ -46,9 +45,22 @@ class StoreIdentityTest {
     assertThat(store.getSubstituteObjects()).isEmpty();
   }
 
+  @Test
+  void readFromASubstitutedStoreIsAnOutageAndNoDamage() {
+    fixture.createTopic();
+    fixture.sendMessages(DISK_MESSAGES);
+    fixture.advanceMs(1000);
+
+    store.setSubstituted(true);
+    assertThat(fixture.fetchOnce(0).errorCode()).isEqualTo(ErrorCode.REPLICA_UNAVAILABLE);
+    store.setSubstituted(false);
+    fixture.advanceMs(3000);
+
+    assertThat(fixture.listStoreIssues()).isEmpty();
+  }
+
   /** Each round substitutes the store at one later request than the one before. */
   @Test
-  @ExpectedFailure(bug = "archive-unmounted-store-loses-messages", message = "is missing")
   void substitutionDuringAnyRequestsLosesNothingAndLeavesNoOrphan() {
     fixture.createTopic(new TopicConfig(1000, TransactionOrder.PREPARE));
     fixture.sendMessages(DISK_MESSAGES);
@@ -91,7 +103,6 @@ class StoreIdentityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "archive-unused-store-cannot-be-changed", message = "is not the store")
   void unusedStoreCanBeChanged() {
     fixture.createTopic();
     fixture.sendMessages(10);
@@ -103,7 +114,6 @@ class StoreIdentityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "archive-unused-store-cannot-be-changed", message = "is not the store")
   void storeCanBeChangedOnlyAfterItsMessagesAndPinsHaveEnded() {
     fixture.createTopic();
     fixture.sendMessages(DISK_MESSAGES);

@@ -1,6 +1,7 @@
 package io.pomelo.raft.machine;
 
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.OptionalLong;
 
 /** A replica, as its state machine sees it. */
@@ -134,6 +135,14 @@ public interface ReplicatedLog {
   /** Returns, on the leader, an upper bound on the age of the entries beyond that position. */
   default long getStandbyLagMs() {
     return 0;
+  }
+
+  /**
+   * Returns, on the leader, the voters and learners that are not known to have stored the command
+   * at {@code position}. It is not replicated.
+   */
+  default List<Integer> listMembersLacking(long position) {
+    return List.of();
   }
 
   /** Reports whether a majority still followed this leader at some time after this call. */

@@ -100,6 +100,15 @@ public final class Quorum {
     return replicator == null ? null : replicator.getProgress();
   }
 
+  /** Returns the end of what a member has stored, or 0 if it has not responded in this term. */
+  public long getDurablePosition(int nodeId) {
+    if (nodeId == context.identity().nodeId()) {
+      return log.getDurable().endPosition();
+    }
+    FollowerProgress progress = findProgress(nodeId);
+    return progress == null ? 0 : progress.getDurablePosition();
+  }
+
   /** Returns how long a follower has not responded in this term, or 0 for another node. */
   public long getSilenceMs(int nodeId) {
     Replicator replicator = replicators.get(nodeId);

@@ -215,6 +215,11 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public String formatLocation() {
+    return new StoreLocation.Bucket(bucket, keyPrefix, endpoint).toString();
+  }
+
+  @Override
   public void close() {
     S3Client s3 = client;
     if (s3 != null) {

@@ -3,7 +3,6 @@ package io.pomelo.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.core.BrokerOptions;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.storage.archive.Manifest;
@@ -23,7 +22,6 @@ class ArchiveScenarioTest {
       new Scenario(1, new BrokerOptions(4 << 20, 16 << 20), Scenario.REPLICA_OPTIONS);
 
   @Test
-  @ExpectedFailure(bug = "archive-promotion-loses-archived-backlog", message = "is missing")
   void objectsStayUntilAStoppedMemberHasTheirRemoval() throws ObjectStoreException {
     MemoryObjectStore store = scenario.cluster.addObjectStore().getStore();
     for (Machine machine : scenario.cluster.getMachines()) {
@@ -42,7 +40,8 @@ class ArchiveScenarioTest {
     Set<String> keys = Set.copyOf(store.getObjects().tailMap("group-").headMap("h").keySet());
 
     Runnable restart = Scenario.stopNode(survivor);
-    scenario.awaitResult(new ScriptedClient(scenario).client.newAdminClient().deleteTopicAsync(TOPIC));
+    scenario.awaitResult(
+        new ScriptedClient(scenario).client.newAdminClient().deleteTopicAsync(TOPIC));
     scenario.runForMs(30_000);
     ManifestTree.checkObjects(store, 0, manifest);
 

@@ -24,17 +24,23 @@ public final class ArchiveReader {
 
   private final SectionReader sections;
   private final ManifestTree tree;
+  private final ArchiveHolds holds;
   private final LoadingCache<FileId, SegmentDirectory> directories;
 
   public ArchiveReader(StoreConnection connection, int groupId, ArchiveLimits limits) {
     sections = new SectionReader(connection, groupId, limits);
     tree = new ManifestTree(connection.store(), groupId, sections, limits);
+    holds = new ArchiveHolds(connection.store(), groupId, limits);
     directories =
         new LoadingCache<>(limits.cacheBytes() / 8 * 7, SegmentDirectory::estimateMemoryBytes);
   }
 
   public ManifestTree getTree() {
     return tree;
+  }
+
+  public ArchiveHolds getHolds() {
+    return holds;
   }
 
   /** Bypasses the cache, from which a scan of all segments would evict everything. */

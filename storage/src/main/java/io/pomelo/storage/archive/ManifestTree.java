@@ -16,8 +16,6 @@ import java.util.function.Predicate;
  * returns a new root, which has fewer than a page of entries for each level.
  */
 public final class ManifestTree {
-  private static final int ENTRY_BYTES = 160;
-
   /** Names the pages of one edit. */
   @FunctionalInterface
   public interface PageNamer {
@@ -36,36 +34,46 @@ public final class ManifestTree {
     this.groupId = groupId;
     this.sections = sections;
     this.limits = limits;
-    pages =
-        new LoadingCache<>(
-            limits.cacheBytes() / 8, page -> (long) page.entries().size() * ENTRY_BYTES);
+    pages = new LoadingCache<>(limits.cacheBytes() / 8, Manifest::estimateMemoryBytes);
   }
 
   /** Throws if a listing of {@code store} lacks an object of {@code manifest}. */
   public static void checkObjects(ObjectStore store, int groupId, Manifest manifest)
       throws ObjectStoreException {
-    Set<String> keys = new HashSet<>();
-    String prefix = "group-" + groupId + "/";
-    for (List<String> page = store.listKeys(prefix, "");
-        !page.isEmpty();
-        page = store.listKeys(prefix, page.getLast())) {
-      keys.addAll(page);
-    }
+    Set<String> keys = new HashSet<>(store.listAllKeys("group-" + groupId + "/"));
     ArchiveLimits limits = ArchiveLimits.deriveFrom(1 << 28, 1 << 28);
     SectionReader sections =
         new SectionReader(
             new StoreConnection(store, Runnable::run, Runnable::run), groupId, limits);
     ManifestTree tree = new ManifestTree(store, groupId, sections, limits);
     for (long index = 0; index < manifest.countSegments(); index++) {
-      ArchiveFile file = tree.getSegment(manifest, index).file();
-      for (long offset = 0; offset < file.length(); offset += 1L << file.objectShift()) {
-        String key = file.formatKey(groupId, offset);
-        if (!keys.contains(key)) {
-          throw new ObjectStoreException(
-              ObjectStoreException.Reason.MISSING, store.formatUrl(key), "");
+      tree.checkFile(tree.getSegment(manifest, index).file(), keys);
+    }
+  }
+
+  /**
+   * Throws if a listing lacks an object of the files that one edit has added to {@code manifest},
+   * which are those that {@code isNew} selects.
+   */
+  public void checkNewFiles(Manifest manifest, Predicate<FileId> isNew)
+      throws ObjectStoreException {
+    for (ManifestEntry entry : manifest.entries()) {
+      FileId id = entry.file().id();
+      if (isNew.test(id)) {
+        checkFile(entry.file(), new HashSet<>(store.listAllKeys(id.formatKeyPrefix(groupId))));
+        if (!entry.isSegment()) {
+          checkNewFiles(getPage(entry), isNew);
         }
       }
     }
+  }
+
+  /** Returns a manifest with the files of {@code manifest} that other owners have written. */
+  public Manifest selectInheritedFiles(Manifest manifest, long ownerId)
+      throws ObjectStoreException {
+    List<ManifestEntry> inherited = new ArrayList<>();
+    collectInheritedFiles(manifest, ownerId, inherited);
+    return new Manifest(List.copyOf(inherited));
   }
 
   /** Returns the segment at {@code index}, counted from the oldest. */
@@ -162,6 +170,38 @@ public final class ManifestTree {
       }
     }
     return new Manifest(List.copyOf(entries));
+  }
+
+  private void checkFile(ArchiveFile file, Set<String> keys) throws ObjectStoreException {
+    for (long offset = 0; offset < file.length(); offset += 1L << file.objectShift()) {
+      String key = file.formatKey(groupId, offset);
+      if (!keys.contains(key)) {
+        throw new ObjectStoreException(
+            ObjectStoreException.Reason.MISSING, store.formatUrl(key), "");
+      }
+    }
+  }
+
+  /** Returns false at the owner's first segment, which no inherited file follows. */
+  private boolean collectInheritedFiles(
+      Manifest manifest, long ownerId, List<ManifestEntry> inherited) throws ObjectStoreException {
+    for (ManifestEntry entry : manifest.entries()) {
+      try {
+        if (entry.file().id().ownerId() != ownerId) {
+          inherited.add(entry);
+        } else if (entry.isSegment()
+            || !collectInheritedFiles(getPage(entry), ownerId, inherited)) {
+          return false;
+        }
+      } catch (ObjectStoreException e) {
+        if (!e.isOfOneObject()) {
+          throw e;
+        }
+        // An unreadable page may list inherited files.
+        inherited.add(entry);
+      }
+    }
+    return true;
   }
 
   private Manifest getPage(ManifestEntry entry) throws ObjectStoreException {

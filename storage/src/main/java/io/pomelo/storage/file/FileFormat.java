@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The versioned, checksummed envelope of storage metadata.
@@ -50,6 +51,12 @@ public record FileFormat(String magic, int version) {
         .setInt(VERSION_OFFSET, version)
         .setInt(LENGTH_OFFSET, buffer.writerIndex() - HEADER_SIZE);
     return buffer.setInt(0, computeChecksum(buffer));
+  }
+
+  /** Returns null unless {@code content} is exactly one intact envelope of this version. */
+  public @Nullable ByteBuf findPayload(ByteBuf content) {
+    ByteBuf payload = content.slice().skipBytes(Math.min(HEADER_SIZE, content.readableBytes()));
+    return encode(target -> target.writeBytes(payload.slice())).equals(content) ? payload : null;
   }
 
   /**

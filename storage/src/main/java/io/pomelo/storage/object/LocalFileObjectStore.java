@@ -42,6 +42,11 @@ public final class LocalFileObjectStore implements ObjectStore {
     Path path = root.resolve(key);
     Path directory = Objects.requireNonNull(path.getParent());
     try {
+      // Only the marker, which has no subdirectory, may create a root that was renamed or
+      // unmounted.
+      if (!directory.equals(root) && !Files.isDirectory(root)) {
+        throw new NoSuchFileException(root.toString());
+      }
       createDirectory(directory);
       Path temporary = directory.resolve(path.getFileName() + "." + UUID.randomUUID() + ".tmp");
       try {

@@ -1,5 +1,6 @@
 package io.pomelo.storage.object;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -26,11 +27,26 @@ public interface ObjectStore extends AutoCloseable {
    */
   List<String> listKeys(String prefix, String previousKey) throws ObjectStoreException;
 
+  default List<String> listAllKeys(String prefix) throws ObjectStoreException {
+    List<String> keys = new ArrayList<>();
+    for (List<String> page = listKeys(prefix, "");
+        !page.isEmpty();
+        page = listKeys(prefix, page.getLast())) {
+      keys.addAll(page);
+    }
+    return keys;
+  }
+
   /** Deletes 1 to {@link #MAX_KEY_COUNT} objects, which need not exist. */
   void deleteObjects(List<String> keys) throws ObjectStoreException;
 
   /** Returns the URL of an object, for messages. */
   String formatUrl(String key);
+
+  /** Returns the settings that select this store. */
+  default String formatLocation() {
+    return formatUrl("");
+  }
 
   @Override
   default void close() {}

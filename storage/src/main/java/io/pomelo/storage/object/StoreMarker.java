@@ -54,6 +54,23 @@ public record StoreMarker(UUID clusterId, UUID storeId) {
     return marker;
   }
 
+  /**
+   * Throws unless {@code store} has this marker now. An unmounted volume, for example, has none.
+   */
+  public void checkPresence(ObjectStore store) throws ObjectStoreException {
+    StoreMarker marker = readMarker(store);
+    if (marker != null) {
+      marker.checkCluster(store, clusterId);
+    }
+    if (!equals(marker)) {
+      throw new ObjectStoreException(
+          Reason.REFUSED,
+          store.formatUrl(""),
+          "it is not the store that has this group's history; mount its volume, or give all nodes the object-store whose %s names store %s"
+              .formatted(KEY, storeId));
+    }
+  }
+
   public void checkCluster(ObjectStore store, UUID expectedClusterId) throws ObjectStoreException {
     if (!clusterId.equals(expectedClusterId)) {
       throw new ObjectStoreException(
