@@ -201,6 +201,10 @@ final class FakeCluster {
         request.sendResponse(createStatus());
       } else if (request.type() == FrameType.EXCHANGE_COMMIT) {
         request.sendError(ErrorCode.UNSUPPORTED_REQUEST, "the node is of release 0.1.0");
+      } else if (request.type() == FrameType.IDENTIFY_GROUP) {
+        scripts
+            .getOrDefault(request.type(), RESPOND)
+            .handleRequest(request, body, () -> Encodable.EMPTY);
       } else if (request.type() == FrameType.GET_METADATA) {
         GetMetadataRequest query = GetMetadataRequest.decode(body);
         scripts

@@ -3,9 +3,18 @@ package io.pomelo.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.runtime.MemoryNode;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.ErrorResponse;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ReplacedNodeTest {
@@ -13,11 +22,7 @@ class ReplacedNodeTest {
 
   @Test
   void connectionClosesWhenItsNodeGetsAnotherAddress() {
-    cluster.awaitResult(
-        cluster
-            .client
-            .newProducer()
-            .sendAsync(FakeCluster.createMessage(FakeCluster.findKey(0, 0), "body")));
+    sendMessage(0);
     MemoryNode replacedNode = cluster.nodes.get(1);
     assertThat(replacedNode.getConnectionCount()).isPositive();
     String address = "replacement:7400";
@@ -32,5 +37,56 @@ class ReplacedNodeTest {
     cluster.runtime.advanceMs(11_000);
 
     assertThat(replacedNode.getConnectionCount()).isZero();
+  }
+
+  /** Metadata without spares or shards may predate a replacement that has moved the node. */
+  @Test
+  @ExpectedFailure(bug = "core-stale-metadata-sends-to-wrong-group", message = "expected group")
+  void connectionNamesItsGroupAlthoughTheMetadataListsNoSpare() {
+    Map<ClientConnection, Integer> groupIdsByConnection = new HashMap<>();
+    List<Integer> producedGroupIds = new ArrayList<>();
+    cluster.scripts.put(
+        FrameType.IDENTIFY_GROUP,
+        (request, body, handler) -> groupIdsByConnection.put(request.connection(), body.readInt()));
+    cluster.scripts.put(
+        FrameType.PRODUCE,
+        (request, body, handler) -> {
+          producedGroupIds.add(groupIdsByConnection.get(request.connection()));
+          request.sendResponse(handler.get());
+        });
+
+    sendMessage(0);
+    sendMessage(1);
+
+    assertThat(producedGroupIds).as("expected group of each send").containsExactly(0, 1);
+  }
+
+  /** Release 0.3.0 answers an unknown frame type with an error even if the frame is one-way. */
+  @Test
+  void connectionSurvivesANodeThatDoesNotKnowIdentification() {
+    cluster.scripts.put(
+        FrameType.IDENTIFY_GROUP,
+        (request, body, handler) ->
+            request
+                .connection()
+                .send(
+                    Frames.encodeError(
+                        request.connection().getAllocator(),
+                        FrameType.GET_METADATA,
+                        request.requestId(),
+                        ErrorCode.UNSUPPORTED_REQUEST,
+                        new ErrorResponse(ErrorResponse.NO_LEADER, "unknown frame type 44"))));
+
+    sendMessage(1);
+
+    assertThat(cluster.nodes.get(4).getAttemptCount()).isOne();
+  }
+
+  private void sendMessage(int groupId) {
+    cluster.awaitResult(
+        cluster
+            .client
+            .newProducer()
+            .sendAsync(FakeCluster.createMessage(FakeCluster.findKey(groupId, 0), "body")));
   }
 }

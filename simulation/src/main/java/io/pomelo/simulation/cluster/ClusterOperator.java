@@ -7,6 +7,7 @@ import io.pomelo.protocol.metadata.ChangeSettingsRequest;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.RemoveSpareRequest;
 import io.pomelo.server.NodeReplicas;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.simulation.kernel.EventLoop;
@@ -55,6 +56,13 @@ public final class ClusterOperator {
                   config.clientAddress().toString(),
                   config.peerAddress().toString())));
     }
+  }
+
+  /** Runs the simulation until the controller has removed a spare or a replaced node. */
+  public void removeSpare(Machine machine) {
+    applyChange(
+        FrameType.REMOVE_SPARE,
+        new RemoveSpareRequest(createOperationId(), machine.getConfig().nodeId()));
   }
 
   /** Runs the simulation until the controller has the value. */

@@ -1,7 +1,9 @@
 package io.pomelo.simulation.cluster;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.raft.config.PeerTransport;
 import io.pomelo.raft.config.RemoteNodeIds;
 import io.pomelo.server.transport.PeerFrameType;
@@ -12,6 +14,7 @@ import io.pomelo.simulation.network.Socket;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,18 +115,14 @@ final class PeerLinks {
 
     @Override
     public void onMessage(ByteBuf frame) {
-      if (getHandler().getPlan() == null) {
-        // A real node drops the message and asks the sender for its plan.
-        if (cluster.getTopology().findNode(machine.getConfig().nodeId()) != null
-            && cluster.getMachines().contains(machine)) {
-          getHandler().acceptPlan(cluster.getPlan());
-        }
-        return;
-      }
       PeerFrameType type =
           frame.readBoolean() ? PeerFrameType.BROKER_MESSAGE : PeerFrameType.CONTROLLER_MESSAGE;
-      boolean isFirstMessage = sourceNodeId == NO_NODE;
       Machine source = cluster.getMachineByNumber(frame.readInt());
+      if (getHandler().getPlan() == null) {
+        requestFirstPlan(source);
+        return;
+      }
+      boolean isFirstMessage = sourceNodeId == NO_NODE;
       sourceNodeId = cluster.toPeerId(source, machine);
       int sourceGroupId = frame.readInt();
       if (isFirstMessage && !RemoteNodeIds.isRemote(sourceNodeId)) {
@@ -132,6 +131,26 @@ final class PeerLinks {
       }
       if (type == PeerFrameType.CONTROLLER_MESSAGE || sourceGroupId == getHandler().getGroupId()) {
         getHandler().handlePeerMessage(type, sourceNodeId, frame);
+      }
+    }
+
+    /** A real node drops the message and asks the sender for its plan, which may be outdated. */
+    private void requestFirstPlan(Machine source) {
+      if (!cluster.getMachines().contains(machine)) {
+        return;
+      }
+      Optional<BootstrapPlan> plan =
+          RemoteNodeIds.isRemote(cluster.toPeerId(source, machine))
+              ? Optional.of(cluster.getPlan())
+              : source.findInstance().flatMap(NodeInstance::findPlan);
+      try {
+        plan.ifPresent(getHandler()::acceptPlan);
+      } catch (PomeloException e) {
+        replicaThread
+            .getProcess()
+            .getKernel()
+            .getTrace()
+            .recordEvent(machine.toString(), "refuses a plan: " + e.getMessage());
       }
     }
 

@@ -1,0 +1,6 @@
+# While a removed node runs, a replaced node erases itself repeatedly
+
+- **Found by:** an independent model that tested the core.
+- **Symptom:** A replaced node erased its directory 20 times in 40 s, and never became a spare.
+- **Cause:** After each erasure it accepted any peer's plan. The removed node's pre-votes came first, and its plan listed the node as a member. The simulator hid this, because it gave an erased node the newest plan instead of the sender's.
+- **Test:** `RemovedNodeScenarioTest#releasedNodeRefusesThePlanOfARemovedNode`.

@@ -1,0 +1,126 @@
+package io.pomelo.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.client.SendResult;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.ClusterSetting;
+import io.pomelo.protocol.metadata.GetMetadataRequest;
+import io.pomelo.server.layout.ClusterShape;
+import io.pomelo.simulation.cluster.ClusterOperator;
+import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.cluster.SingleRequest;
+import io.pomelo.simulation.kernel.EventLoop;
+import io.pomelo.simulation.kernel.RecoveryPath;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A node that was replaced and removed starts again, with the topology that it last had. */
+class RemovedNodeScenarioTest {
+  private static final int CLIENT_COUNT = 20;
+
+  private final Scenario scenario = new Scenario(new ClusterShape(1, 3, 3));
+  private final ClusterOperator operator = new ClusterOperator(scenario.kernel, scenario.cluster);
+
+  /** The removed node is partitioned from the cluster, so only the clients can correct this. */
+  @Test
+  @ExpectedFailure(bug = "core-removed-node-blocks-new-clients", message = "sends of new clients")
+  void newClientsLeaveTheMetadataOfARemovedNode() {
+    ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 1);
+    Runnable restart = removeFounders();
+    Scenario.blockLinks(getMachine(0), scenario.cluster.getMachines());
+    restart.run();
+    scenario.runForMs(10_000);
+    assertThat(requestMetadata(getMachine(0))).isEqualTo(ErrorCode.NONE);
+
+    List<CompletableFuture<SendResult>> sends =
+        Stream.generate(() -> new ScriptedClient(scenario))
+            .limit(CLIENT_COUNT)
+            .map(client -> client.producer.sendAsync(topic.buildMessage("body").build()))
+            .toList();
+    scenario.runForMs(5000);
+
+    assertThat(sends)
+        .as("sends of new clients")
+        .allMatch(send -> send.isDone() && !send.isCompletedExceptionally());
+  }
+
+  /** A client of release 0.4.0 asks its other servers only if the node refuses. */
+  @Test
+  @ExpectedFailure(bug = "core-removed-node-blocks-new-clients", message = "but was: NONE")
+  void removedNodeThatReachesTheClusterServesNoMetadata() {
+    removeFounders().run();
+
+    scenario.runUntil("node 0 has started", () -> getMachine(0).findReplicas().isPresent());
+    for (int count = 0; count < 100; count++) {
+      assertThat(requestMetadata(getMachine(0))).isEqualTo(ErrorCode.REPLICA_UNAVAILABLE);
+      scenario.runForMs(100);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "core-removed-node-causes-erasure-loop", message = "erasures")
+  void releasedNodeRefusesThePlanOfARemovedNode() {
+    Runnable restartRemoved = replaceNode(2);
+    operator.removeSpare(getMachine(2));
+    Runnable restartReplaced = replaceNode(1);
+    restartRemoved.run();
+    scenario.runForMs(5000);
+
+    restartReplaced.run();
+    scenario.runForMs(20_000);
+
+    assertThat(scenario.countEvents(RecoveryPath.REPLACED_NODE_RELEASED)).as("erasures").isOne();
+    assertThat(getMachine(1).getConfig().isSpare()).isTrue();
+  }
+
+  /** Replaces and removes nodes 0 to 2 in turn. The result restarts node 0. */
+  private Runnable removeFounders() {
+    return Stream.of(0, 1, 2)
+        .map(
+            nodeId -> {
+              Runnable restart = replaceNode(nodeId);
+              operator.removeSpare(getMachine(nodeId));
+              return restart;
+            })
+        .toList()
+        .getFirst();
+  }
+
+  /** Stops the node until the result is run, and waits until it has left both Raft groups. */
+  private Runnable replaceNode(int nodeId) {
+    scenario.changeSetting(ClusterSetting.REPLACEMENT_DELAY, "3s");
+    scenario.runForMs(4000);
+    Machine lost = getMachine(nodeId);
+    Runnable restart = Scenario.stopNode(lost);
+    scenario.runUntil(
+        lost + " is replaced",
+        () ->
+            scenario.cluster.listUnassignedMachines().contains(lost)
+                && !scenario.cluster.getControllerGroup().getMachines().contains(lost));
+    scenario.awaitRecovery();
+    return restart;
+  }
+
+  private ErrorCode requestMetadata(Machine machine) {
+    ScriptedClient client = new ScriptedClient(scenario);
+    CompletableFuture<ErrorCode> outcome = new CompletableFuture<>();
+    SingleRequest.sendRequest(
+        client.machine.getHost(),
+        new EventLoop(client.process.getProcess(), () -> {}),
+        machine,
+        FrameType.GET_METADATA,
+        new GetMetadataRequest(0),
+        _ -> outcome.complete(ErrorCode.NONE),
+        (errorCode, _) -> outcome.complete(errorCode));
+    return scenario.awaitResult(outcome);
+  }
+
+  private Machine getMachine(int nodeId) {
+    return scenario.cluster.getMachines().get(nodeId);
+  }
+}
