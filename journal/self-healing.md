@@ -14,7 +14,7 @@ A group stayed on two copies until an operator ran `replace-node`, and 72 machin
 | The old node | Stays in the topology without a group, so a group always lists three or five nodes. Backups and the tools' majorities need no special case, and the old node still votes if it returns | Removing it: a second failure during the copy would stop a group whose old node is back. A fourth listed member: every reader of the topology would see it |
 | State | None beyond the topology and the nodes' profiles. Each leader makes its membership follow the topology, and the controller derives everything else from its probes | An operation record with steps and a rollback. A rollback is just another exchange, in which the returned node is the preferred successor |
 | Liveness | The controller's leader probes every node each second. A group's leader answers with its followers' silence | Heartbeats from the nodes: an erased spare does not know where to send them |
-| Order of changes | A silent voter leaves just before its successor is promoted. A responsive one leaves afterward | Always promoting first: three of four voters are then needed, and the successor's failure stops the group for good. With that order, `secondSpareFollowsOneThatDies` makes no progress |
+| Order of changes | A voter that is silent or not caught up leaves just before its successor is promoted. A responsive one leaves afterward | Always promoting first: three of four voters are then needed, and the successor's failure stops the group for good. With that order, `secondSpareFollowsOneThatDies` makes no progress |
 | Change of group | Stored in the data directory, after which the node closes and starts again in its process | Changing it in place: the group id is fixed in the adapters, the filters and the witnesses. Exiting: a local node has no supervisor |
 | Settings | Topic attributes of the empty name, so they reach every group's log and every backup with no new section | Only in the controller: a node that restarts without it would lose them |
 
@@ -25,7 +25,7 @@ Neither a Raft message nor a client request names a group, because until now an 
 | Sender | Without a fence | Fence |
 |---|---|---|
 | A paused leader whose follower has since joined another group | Raises that group's term, and could overwrite its log | `HELLO` names the sender's group |
-| A client with old metadata | Its send is acknowledged by the wrong group, in a queue with the same id | `IDENTIFY_GROUP` opens each connection. It did so only if the metadata had a spare, which outdated metadata need not have |
+| A client with old metadata | Its send is acknowledged by the wrong group, in a queue with the same id | `IDENTIFY_GROUP` opens each connection. Release 0.4.0 does so only if the metadata has a spare, which outdated metadata need not have |
 | A client of 0.3.0, or a Remoting client before 4.9.5, which names no broker | The same. A pull would also commit its offset in the wrong queue | None is possible for all of them, so by default an address serves one group: `spare-reuse` |
 
 Later Remoting clients and gRPC clients name the broker or no queue at all, and any node forwards for them. For the others, these options were compared by reading the clients' source:

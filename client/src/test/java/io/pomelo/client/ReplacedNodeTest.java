@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.runtime.MemoryNode;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
@@ -41,7 +40,6 @@ class ReplacedNodeTest {
 
   /** Metadata without spares or shards may predate a replacement that has moved the node. */
   @Test
-  @ExpectedFailure(bug = "core-stale-metadata-sends-to-wrong-group", message = "expected group")
   void connectionNamesItsGroupAlthoughTheMetadataListsNoSpare() {
     Map<ClientConnection, Integer> groupIdsByConnection = new HashMap<>();
     List<Integer> producedGroupIds = new ArrayList<>();

@@ -64,8 +64,9 @@ final class MembershipReconciler {
   }
 
   /**
-   * A silent voter leaves just before its successor is promoted. In the other order, a group of
-   * three would need three of four voters, and the successor's failure would stop it for good.
+   * A voter that is silent or stores nothing leaves just before its successor is promoted. In the
+   * other order, a group of three would need three of four voters, and the successor's failure
+   * would stop it for good.
    */
   private boolean isRemovable(int nodeId, Leader leader, Membership membership) {
     if (membership.learnerIds().contains(nodeId)) {
@@ -78,10 +79,16 @@ final class MembershipReconciler {
     }
     return remainingIds.size() >= targetIds.size()
         || (remainingIds.size() == targetIds.size() - 1
-            && !isResponsive(nodeId, leader)
+            && !isStoringEntries(nodeId, leader)
             && membership.learnerIds().stream()
                 .filter(targetIds::contains)
                 .anyMatch(leader::isPromotable));
+  }
+
+  /** A follower with a stalled disk still answers heartbeats, but counts toward no commit. */
+  private boolean isStoringEntries(int nodeId, Leader leader) {
+    FollowerProgress progress = leader.getQuorum().findProgress(nodeId);
+    return isResponsive(nodeId, leader) && (progress == null || progress.isCaughtUp());
   }
 
   private boolean isResponsive(int nodeId, Leader leader) {

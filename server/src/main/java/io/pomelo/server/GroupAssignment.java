@@ -5,6 +5,7 @@ import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.server.config.NodeConfig;
 import java.io.IOException;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,10 +36,11 @@ final class GroupAssignment {
     if (restartRequest.isDone()) {
       return false;
     }
+    directory.checkPlanFollowsRelease(plan);
     int groupId = directory.checkPlan(plan).groupId();
     if (groupId == NodeMetadata.NO_GROUP && directory.hasAssignment()) {
       // The node has been replaced, and has lost the plan with which it would open its replicas.
-      releaseDirectory();
+      releaseDirectory(plan.clusterId(), plan.topology().version());
       return false;
     }
     directory.writePlan(plan);
@@ -50,10 +52,13 @@ final class GroupAssignment {
     return false;
   }
 
-  /** Makes the node restart with an empty data directory. Blocks. */
-  void releaseDirectory() throws IOException {
+  /**
+   * Makes the node restart with an empty data directory, because the topology of {@code
+   * topologyVersion} has replaced it. Blocks.
+   */
+  void releaseDirectory(UUID clusterId, long topologyVersion) throws IOException {
     if (!restartRequest.isDone()) {
-      directory.markReleased();
+      directory.markReleased(clusterId, topologyVersion);
       LOGGER.warn(
           RecoveryEvent.REPLACED_NODE_RELEASED.getMarker(),
           "Erasing {} and restarting, because another node has replaced this one",

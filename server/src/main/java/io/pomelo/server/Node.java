@@ -5,7 +5,6 @@ import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.SettingTable;
-import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.BootstrapPlan;
@@ -108,7 +107,7 @@ public final class Node implements AutoCloseable {
                 brokerThreads.getExecutors(),
                 controllerThreads.getExecutors(),
                 this::createTransport,
-                new NodeConnections(replicaThread, this::getTopology, this::findPeer, security),
+                new NodeConnections(replicaThread, this::findPeer, security),
                 security == null ? () -> "" : security::getNodeSecret,
                 objectStore == null ? null : objectStore.getConnection()));
 
@@ -241,10 +240,6 @@ public final class Node implements AutoCloseable {
 
   private @Nullable NodeMetadata findPeer(int peerId) {
     return router.findPeer(peerId);
-  }
-
-  private Topology getTopology() {
-    return router.getTopology();
   }
 
   private PeerTransport createTransport(PeerFrameType type) {

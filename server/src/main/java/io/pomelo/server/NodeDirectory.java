@@ -3,6 +3,7 @@ package io.pomelo.server;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
@@ -28,6 +29,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,11 +50,20 @@ public final class NodeDirectory implements AutoCloseable {
   /** An empty file, from the release of a replaced node until its replicas are erased. */
   private static final String RELEASE_MARKER = "released";
 
+  /**
+   * From a release until the next plan is stored: the cluster id and the topology version that has
+   * released the node. It outlasts the erasure.
+   */
+  private static final String RELEASE_VERSION_FILE = "release-version";
+
+  private static final FileFormat RELEASE_VERSION_FORMAT = new FileFormat("PRLV", 1);
+
   private final Path path;
   private final @Nullable Path witnessDirectory;
   private final FileSystem fileSystem;
   private final DataDirectory dataDirectory;
   private final ChecksummedFile planFile;
+  private final ChecksummedFile releaseVersionFile;
   private final NodeDescriptor descriptor;
   private volatile String rocketMqAddress;
   private final String httpAddress;
@@ -70,6 +81,8 @@ public final class NodeDirectory implements AutoCloseable {
     this.fileSystem = fileSystem;
     this.dataDirectory = dataDirectory;
     this.planFile = new ChecksummedFile(fileSystem, config.getPlanFile(), PLAN_FORMAT);
+    this.releaseVersionFile =
+        new ChecksummedFile(fileSystem, path.resolve(RELEASE_VERSION_FILE), RELEASE_VERSION_FORMAT);
     this.descriptor =
         new NodeDescriptor(
             config.nodeId(),
@@ -207,9 +220,41 @@ public final class NodeDirectory implements AutoCloseable {
     writeMarker(path, CONTROLLER_MARKER, fileSystem);
   }
 
-  /** Makes the next start erase the replicas and the plan. */
-  void markReleased() throws IOException {
+  /**
+   * Makes the next start erase the replicas and the plan, and then refuse this cluster's plans
+   * below {@code topologyVersion}.
+   */
+  void markReleased(UUID clusterId, long topologyVersion) throws IOException {
+    releaseVersionFile.write(
+        target -> {
+          Wire.writeUuid(target, clusterId);
+          target.writeLong(topologyVersion);
+        });
     writeMarker(path, RELEASE_MARKER, fileSystem);
+  }
+
+  /**
+   * Throws METADATA_STALE if {@code plan} is older than the node's last release. Such a plan comes
+   * from a removed or lagging peer, and would return the node to the group that it has left.
+   */
+  void checkPlanFollowsRelease(BootstrapPlan plan) throws IOException {
+    ByteBuf payload;
+    try {
+      payload = releaseVersionFile.read();
+    } catch (CorruptionException e) {
+      // An outdated plan costs one more release, which writes the file again.
+      LOGGER.warn("Ignoring the topology version of the last release: {}", e.getMessage());
+      return;
+    }
+    if (payload != null && Wire.readUuid(payload).equals(plan.clusterId())) {
+      long releaseVersion = payload.readLong();
+      if (plan.topology().version() < releaseVersion) {
+        throw new PomeloException(
+            ErrorCode.METADATA_STALE,
+            "node %d was released at topology version %d, and refuses a plan of version %d"
+                .formatted(descriptor.nodeId(), releaseVersion, plan.topology().version()));
+      }
+    }
   }
 
   /** Returns whether the node has opened a replica in this directory. */
@@ -300,6 +345,7 @@ public final class NodeDirectory implements AutoCloseable {
   /** Durably stores a plan that has passed {@link #checkPlan}. */
   void writePlan(BootstrapPlan plan) throws IOException {
     planFile.write(plan);
+    fileSystem.deleteRecursively(path.resolve(RELEASE_VERSION_FILE));
   }
 
   /** Returns the directory of a replica, unless the replica has existed and its files are gone. */

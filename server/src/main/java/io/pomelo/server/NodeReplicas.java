@@ -38,6 +38,7 @@ import io.pomelo.server.metadata.GroupRemovalGuard;
 import io.pomelo.server.metadata.MetadataRequests;
 import io.pomelo.server.metadata.MetadataSynchronizer;
 import io.pomelo.server.metadata.ReleaseCheck;
+import io.pomelo.server.metadata.RemovalProbe;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.witness.NodeWitnesses;
 import java.util.ArrayList;
@@ -66,6 +67,7 @@ public final class NodeReplicas {
   private long targetTopologyVersion = -1;
   private final GroupRemovalGuard guard;
   private final ExclusionProbe exclusionProbe;
+  private final RemovalProbe removalProbe;
   private final ReleaseCheck releaseCheck;
   private final LeaderBalancer balancer;
   private final UpgradeGate upgradeGate;
@@ -100,6 +102,9 @@ public final class NodeReplicas {
     balancer = new LeaderBalancer(broker, groupId, topology, clock);
     exclusionProbe =
         new ExclusionProbe(groupId, plan, () -> getBroker().getMetadata(), requestSender, clock);
+    removalProbe =
+        new RemovalProbe(
+            nodeId, plan, () -> broker.getLog().hasRecentLeaderContact(), requestSender, clock);
     guard =
         new GroupRemovalGuard(
             groupId,
@@ -251,6 +256,7 @@ public final class NodeReplicas {
     releaseCheck.poll(broker.getFormatVersion());
     upgradeGate.updateLimits(broker, controllerHost.getOpenReplica());
     exclusionProbe.poll();
+    removalProbe.poll();
     if (exclusionProbe.isExcluded()
         && broker.isLeader()
         && !getBroker().getQueues().getExclusion().isExcluded()) {
@@ -272,6 +278,11 @@ public final class NodeReplicas {
   void checkClusterMembership(FrameType type) {
     if (exclusionProbe.isExcluded() && !GroupExclusion.isAdoptionRead(type)) {
       throw getBroker().getQueues().getExclusion().createRefusal();
+    }
+    if (type == FrameType.GET_METADATA && removalProbe.isRemoved()) {
+      throw new PomeloException(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "node " + nodeId + " has been removed from the cluster, so its metadata is outdated");
     }
     if ((type == FrameType.PRODUCE
             || type == FrameType.DECIDE_TRANSACTIONS

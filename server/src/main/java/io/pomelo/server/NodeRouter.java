@@ -446,7 +446,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
     if (node.directoryId().equals(probe.releasedDirectoryId())
         && probe.topologyVersion() >= topologyVersion) {
       try {
-        assignment.releaseDirectory();
+        assignment.releaseDirectory(probe.clusterId(), probe.topologyVersion());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -160,7 +160,7 @@ public final class ConnectionPool {
     NodeMetadata node = metadata.get().findNode(nodeId);
     if (node != null) {
       connectedNodesById.put(nodeId, node);
-      identifyGroup(node, connection);
+      connection.identifyGroup(node.groupId());
       witness.onConnectionOpened(node, connection);
     }
     if (previous != null) {
@@ -187,14 +187,6 @@ public final class ConnectionPool {
               }
             });
     scheduleIdleCheck();
-  }
-
-  /** Spares and shards each imply format version 4, from which a node can change its group. */
-  private void identifyGroup(NodeMetadata node, NodeConnection connection) {
-    if (metadata.get().getShards().isEnabled()
-        || !metadata.get().getTopology().listSpareNodes().isEmpty()) {
-      connection.sendOneWay(FrameType.IDENTIFY_GROUP, target -> target.writeInt(node.groupId()));
-    }
   }
 
   /** A replaced node may keep answering, so its connection would never fail by itself. */

@@ -149,8 +149,12 @@ final class LeaderSearch {
       replicas.values().forEach(replica -> replica.silentSinceNanos = nowNanos);
     } else if (nowNanos - lastRefreshNanos >= getRefreshIntervalNanos() + allowanceNanos) {
       lastRefreshNanos = nowNanos;
-      hasRefreshed = true;
       metadataCache.requestRefresh();
+      if (hasRefreshed || isMinorityAnswering()) {
+        // An election does not explain the outage, so the copy may be that of a removed node.
+        metadataCache.requestRefreshFromServers(listUnreachableNodeIds());
+      }
+      hasRefreshed = true;
     }
     lastRoundNanos = nowNanos;
     List<Integer> nodeIds = group.listNodeIds(metadataCache.getMetadata());
@@ -171,6 +175,18 @@ final class LeaderSearch {
     boolean mayBeRemoved =
         !hasRefreshed && replicas.values().stream().allMatch(replica -> replica.failure != null);
     return mayBeRemoved || hasStandbyReplica() ? EARLY_REFRESH_NANOS : METADATA_REFRESH_NANOS;
+  }
+
+  private List<Integer> listUnreachableNodeIds() {
+    return replicas.entrySet().stream()
+        .filter(entry -> entry.getValue().failure != null)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private boolean isMinorityAnswering() {
+    long reportCount = replicas.values().stream().filter(replica -> replica.report != null).count();
+    return reportCount > 0 && 2 * reportCount < replicas.size();
   }
 
   private boolean hasStandbyReplica() {

@@ -39,6 +39,9 @@ public final class MetadataCache {
 
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(1);
 
+  /** Each refresh from the configured servers opens a connection. */
+  private static final Duration SERVER_REFRESH_INTERVAL = Duration.ofSeconds(1);
+
   /** Longer than an election of the controller. */
   private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(2);
 
@@ -68,11 +71,15 @@ public final class MetadataCache {
   private long lastAnsweredRound;
   private boolean roundRunning;
   private String lastFailure = "no response";
+  private final List<ServerAddress> serverRotation = new ArrayList<>();
+  private long nextServerRefreshNanos;
+  private boolean isServerRefreshRunning;
 
   MetadataCache(ClusterClient cluster, ClientRuntime runtime, List<ServerAddress> servers) {
     this.cluster = cluster;
     this.runtime = runtime;
     this.servers = servers;
+    nextServerRefreshNanos = runtime.getClock().getMonotonicNanos();
     roundBackoff = new Backoff(runtime);
     retryTask = new PeriodicTask(runtime, RETRY_INTERVAL, this::retryLookups);
     refreshTask =
@@ -163,6 +170,56 @@ public final class MetadataCache {
   /** Updates the cache in the background, from any broker. */
   public void requestRefresh() {
     startRound();
+  }
+
+  /**
+   * Updates the cache in the background, from the next configured server that answers. The known
+   * nodes may all have been removed from the cluster, and then answer with outdated metadata.
+   *
+   * @param unreachableNodeIds the nodes whose addresses are skipped
+   */
+  void requestRefreshFromServers(List<Integer> unreachableNodeIds) {
+    long nowNanos = runtime.getClock().getMonotonicNanos();
+    if (isServerRefreshRunning || nowNanos - nextServerRefreshNanos < 0) {
+      return;
+    }
+    nextServerRefreshNanos = nowNanos + SERVER_REFRESH_INTERVAL.toNanos();
+    List<Consumer<Callback<CoveringUpdate>>> sources = listServerSources(unreachableNodeIds);
+    if (!sources.isEmpty()) {
+      isServerRefreshRunning = true;
+      new HedgedRequest<>(
+              runtime,
+              sources,
+              Callback.of(
+                  update -> {
+                    isServerRefreshRunning = false;
+                    applyUpdate(update);
+                  },
+                  failure -> isServerRefreshRunning = false))
+          .start();
+    }
+  }
+
+  /** The servers take turns, so that an outdated one cannot answer every refresh. */
+  private List<Consumer<Callback<CoveringUpdate>>> listServerSources(List<Integer> skippedNodeIds) {
+    if (serverRotation.isEmpty()) {
+      serverRotation.addAll(shuffleCopy(servers));
+    }
+    List<ServerAddress> candidates = new ArrayList<>(serverRotation);
+    getMetadata().getNodes().stream()
+        .filter(node -> skippedNodeIds.contains(node.nodeId()))
+        .forEach(node -> candidates.remove(ServerAddress.parse(node.clientAddress())));
+    Call<CoveringUpdate> call = copy.createBrokerCall();
+    return candidates.stream()
+        .limit(SERVERS_PER_ROUND)
+        .<Consumer<Callback<CoveringUpdate>>>map(
+            server ->
+                callback -> {
+                  serverRotation.remove(server);
+                  serverRotation.add(server);
+                  cluster.getConnections().sendRequest(server, call, BROKER_TIMEOUT, callback);
+                })
+        .toList();
   }
 
   /**

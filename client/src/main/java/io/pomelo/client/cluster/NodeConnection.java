@@ -74,6 +74,9 @@ final class NodeConnection implements Connection.Listener {
   private boolean connected;
   private boolean closed;
 
+  /** A node of release 0.3.0 answers the one-way IDENTIFY_GROUP with UNSUPPORTED_REQUEST. */
+  private boolean mayRejectIdentification;
+
   /** Connects once {@code backoff}, which all connections to {@code address} share, allows it. */
   NodeConnection(ClientRuntime runtime, ServerAddress address, Backoff backoff) {
     this.runtime = runtime;
@@ -125,6 +128,15 @@ final class NodeConnection implements Connection.Listener {
 
   void sendOneWay(FrameType type, Encodable body) {
     connection.send(Frames.encodeFrame(runtime.getAllocator(), type, Frames.NO_REQUEST_ID, body));
+  }
+
+  /**
+   * Makes the node refuse this connection's broker requests unless it belongs to {@code groupId}.
+   * No metadata can show that this is unnecessary, since any copy may be outdated.
+   */
+  void identifyGroup(int groupId) {
+    mayRejectIdentification = true;
+    sendOneWay(FrameType.IDENTIFY_GROUP, target -> target.writeInt(groupId));
   }
 
   /** Closes the connection and fails its requests with {@code reason}. */
@@ -185,6 +197,8 @@ final class NodeConnection implements Connection.Listener {
     PendingRequest<?> request = pendingRequests.get(requestId);
     if (request != null) {
       completeRequest(requestId, request, errorCode, body);
+    } else if (errorCode == ErrorCode.UNSUPPORTED_REQUEST && mayRejectIdentification) {
+      mayRejectIdentification = false;
     } else if (errorCode != ErrorCode.NONE) {
       close(ErrorResponse.decode(body).message());
     } else if (requestId == Frames.NO_REQUEST_ID) {

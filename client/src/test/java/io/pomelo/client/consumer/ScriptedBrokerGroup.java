@@ -462,6 +462,7 @@ final class ScriptedBrokerGroup {
             case COMMIT_PROGRESS -> commitProgress(CommitProgressRequest.decode(body));
             case REPORT_FAILURES -> storeReport(ReportFailuresRequest.decode(body));
             case FETCH -> fetchEntries(FetchRequest.decode(body));
+            case IDENTIFY_GROUP -> Encodable.EMPTY;
             case EXCHANGE_COMMIT -> SignedCommit.decode(body);
             case DESCRIBE_QUEUES ->
                 new DescribeQueuesResponse(

@@ -91,6 +91,7 @@ class NettyRuntimeTest {
         socket.getOutputStream().write(response.readByte());
       }
       response.release();
+      assertThat(Frames.getType(readFrame(socket))).isEqualTo(FrameType.IDENTIFY_GROUP);
       assertThat(Frames.getType(readFrame(socket))).isEqualTo(FrameType.GET_NODE_STATUS);
     }
 

@@ -173,7 +173,7 @@ final class ReplacementPolicy {
     NodeMetadata excluded = selectSuccessor(lostNode, _ -> true);
     return excluded == null
         ? "no spare with sufficient budgets runs on another host than its group; see 'pomelo cluster add-spare'"
-        : "spare %d has served another group; add a spare, or if no client is of release 0.3 or of RocketMQ before 4.9.5, run 'pomelo cluster config set spare-reuse=any-group'"
+        : "spare %d has served another group; add a spare, or if no client is of a release up to 0.4.0 or of RocketMQ before 4.9.5, run 'pomelo cluster config set spare-reuse=any-group'"
             .formatted(excluded.nodeId());
   }
 

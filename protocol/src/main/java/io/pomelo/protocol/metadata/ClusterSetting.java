@@ -33,7 +33,7 @@ public enum ClusterSetting {
       text -> normalizeInteger(text, 0, 100)),
   SPARE_REUSE(
       "same-group",
-      "Which broker groups a replaced node may join: same-group, or any-group if no client is of release 0.3 or of RocketMQ before 4.9.5.",
+      "Which broker groups a replaced node may join: same-group, or any-group if no client is of a release up to 0.4.0 or of RocketMQ before 4.9.5.",
       ClusterSetting::normalizeSpareReuse),
   REBUILD_RATE(
       "128MiB",

@@ -16,13 +16,11 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.metadata.NodeMetadata;
-import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.security.NodeSecurity;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,19 +36,16 @@ public final class NodeConnections implements NodeRequestSender {
   private static final int MAX_PENDING_REQUESTS = 256;
 
   private final ReplicaThread replicaThread;
-  private final Supplier<Topology> topology;
   private final IntFunction<@Nullable NodeMetadata> peers;
   private final @Nullable NodeSecurity security;
   private final Map<Integer, Connection> connectionsByNodeId = new HashMap<>();
 
   public NodeConnections(
       ReplicaThread replicaThread,
-      Supplier<Topology> topology,
       IntFunction<@Nullable NodeMetadata> peers,
       @Nullable NodeSecurity security) {
     this.peers = peers;
     this.replicaThread = replicaThread;
-    this.topology = topology;
     this.security = security;
   }
 
@@ -67,11 +62,9 @@ public final class NodeConnections implements NodeRequestSender {
         connection.close();
       }
       connection = new Connection(node);
-      // Only a cluster with spares moves a node to another group, and it has format version 4.
-      if (!topology.get().listSpareNodes().isEmpty()) {
-        connection.sendRequest(
-            FrameType.IDENTIFY_GROUP, target -> target.writeInt(node.groupId()), IGNORE_OUTCOME);
-      }
+      // Any topology may be outdated. A node of release 0.3.0 refuses only this request.
+      connection.sendRequest(
+          FrameType.IDENTIFY_GROUP, target -> target.writeInt(node.groupId()), IGNORE_OUTCOME);
       connectionsByNodeId.put(nodeId, connection);
     }
     connection.sendRequest(type, body, callback);

@@ -107,9 +107,10 @@ public final class ClusterOperator {
     this.isFinalizing = isFinalizing;
   }
 
-  /** Returns whether every node outside the groups runs as an empty spare. */
+  /** Returns whether every node outside the groups runs as an empty spare, or was removed. */
   public boolean areReplacedNodesReleased() {
     return cluster.listUnassignedMachines().stream()
+        .filter(machine -> cluster.getTopology().findNode(machine.getConfig().nodeId()) != null)
         .allMatch(machine -> machine.getConfig().isSpare() && machine.findInstance().isPresent());
   }
 

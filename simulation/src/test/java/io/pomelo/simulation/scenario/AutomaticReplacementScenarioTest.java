@@ -94,6 +94,25 @@ class AutomaticReplacementScenarioTest {
     scenario.checkPromises();
   }
 
+  /** A stalled follower answers heartbeats, so it does not count as silent. */
+  @Test
+  void stalledFollowerLeavesBeforeItsSuccessorVotes() {
+    startCluster(1, 3, 1);
+    Machine stalled = scenario.listFollowers().getFirst();
+    Runnable resume = stalled.getDisk().stallTasks();
+    List<Integer> voterCounts = new ArrayList<>();
+    scenario.observeBrokers(
+        (machine, _) ->
+            voterCounts.add(
+                Scenario.getReplica(machine).getStatus().membership().getVoterIds().size()));
+
+    awaitReplacement(stalled);
+
+    assertThat(voterCounts.stream().distinct()).contains(3).doesNotContain(4);
+    resume.run();
+    scenario.checkPromises();
+  }
+
   @Test
   void pauseOutlastsAControllerFailoverAndExpiresWithoutItsAuthor() {
     startCluster(1, 3, 1);
@@ -471,10 +490,9 @@ class AutomaticReplacementScenarioTest {
   void fiveReplicasServeThroughTwoLossesAndReplaceBoth() {
     startCluster(1, 5, 2);
     scenario.changeSetting(ClusterSetting.MAX_MISSING_PERCENT, "40");
-    List<Runnable> restarts =
-        stopNodes(
-            scenario.listFollowers().getFirst().getConfig().nodeId(),
-            scenario.awaitLeader().getConfig().nodeId());
+    // Two nodes with adjacent ids are never a whole zone, which would not be replaced.
+    int leaderId = scenario.awaitLeader().getConfig().nodeId();
+    List<Runnable> restarts = stopNodes(leaderId == 0 ? 1 : leaderId - 1, leaderId);
 
     scenario.runUntil("sends are acknowledged", scenario.workload.expectAcknowledgements());
     assertThat(countReplacements()).isZero();

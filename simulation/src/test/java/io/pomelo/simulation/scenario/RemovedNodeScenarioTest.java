@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.SendResult;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
@@ -14,10 +13,15 @@ import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.SingleRequest;
 import io.pomelo.simulation.kernel.EventLoop;
 import io.pomelo.simulation.kernel.RecoveryPath;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that was replaced and removed starts again, with the topology that it last had. */
 class RemovedNodeScenarioTest {
@@ -28,7 +32,6 @@ class RemovedNodeScenarioTest {
 
   /** The removed node is partitioned from the cluster, so only the clients can correct this. */
   @Test
-  @ExpectedFailure(bug = "core-removed-node-blocks-new-clients", message = "sends of new clients")
   void newClientsLeaveTheMetadataOfARemovedNode() {
     ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 1);
     Runnable restart = removeFounders();
@@ -37,21 +40,11 @@ class RemovedNodeScenarioTest {
     scenario.runForMs(10_000);
     assertThat(requestMetadata(getMachine(0))).isEqualTo(ErrorCode.NONE);
 
-    List<CompletableFuture<SendResult>> sends =
-        Stream.generate(() -> new ScriptedClient(scenario))
-            .limit(CLIENT_COUNT)
-            .map(client -> client.producer.sendAsync(topic.buildMessage("body").build()))
-            .toList();
-    scenario.runForMs(5000);
-
-    assertThat(sends)
-        .as("sends of new clients")
-        .allMatch(send -> send.isDone() && !send.isCompletedExceptionally());
+    assertNewClientsSend(topic);
   }
 
   /** A client of release 0.4.0 asks its other servers only if the node refuses. */
   @Test
-  @ExpectedFailure(bug = "core-removed-node-blocks-new-clients", message = "but was: NONE")
   void removedNodeThatReachesTheClusterServesNoMetadata() {
     removeFounders().run();
 
@@ -63,7 +56,6 @@ class RemovedNodeScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "core-removed-node-causes-erasure-loop", message = "erasures")
   void releasedNodeRefusesThePlanOfARemovedNode() {
     Runnable restartRemoved = replaceNode(2);
     operator.removeSpare(getMachine(2));
@@ -76,6 +68,55 @@ class RemovedNodeScenarioTest {
 
     assertThat(scenario.countEvents(RecoveryPath.REPLACED_NODE_RELEASED)).as("erasures").isOne();
     assertThat(getMachine(1).getConfig().isSpare()).isTrue();
+  }
+
+  /**
+   * Each seed selects the lost nodes, which of them are removed, and which of those are partitioned
+   * from the cluster when they restart. One spare remains for each of the three replacements.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void clientsConvergeAndEachReplacementCausesAtMostOneErasure(long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 1);
+    List<Runnable> restarts = new ArrayList<>();
+    for (int nodeId : random.ints(0, 3).distinct().limit(3).toArray()) {
+      restarts.add(replaceNode(nodeId));
+      if (random.nextInt(4) > 0) {
+        operator.removeSpare(getMachine(nodeId));
+        if (random.nextBoolean()) {
+          Scenario.blockLinks(getMachine(nodeId), scenario.cluster.getMachines());
+        }
+      }
+    }
+    scenario.changeSetting(ClusterSetting.REPLACEMENT_DELAY, ClusterSetting.NEVER);
+
+    for (Runnable restart : restarts) {
+      restart.run();
+      scenario.runForMs(random.nextInt(3000, 6000));
+    }
+
+    assertNewClientsSend(topic);
+    scenario.runUntil("all replaced nodes are spares", operator::areReplacedNodesReleased);
+    assertThat(scenario.countEvents(RecoveryPath.REPLACED_NODE_RELEASED))
+        .as("erasures")
+        .isEqualTo(scenario.cluster.getTopology().listSpareNodes().size());
+    assertThat(topic.getEndOffset(Scenario.getReplica(scenario.awaitLeader()).getStateMachine()))
+        .isEqualTo(CLIENT_COUNT);
+    scenario.checkPromises();
+  }
+
+  private void assertNewClientsSend(ScriptedTopic topic) {
+    List<CompletableFuture<SendResult>> sends =
+        Stream.generate(() -> new ScriptedClient(scenario))
+            .limit(CLIENT_COUNT)
+            .map(client -> client.producer.sendAsync(topic.buildMessage("body").build()))
+            .toList();
+    scenario.runForMs(5000);
+
+    assertThat(sends)
+        .as("sends of new clients")
+        .allMatch(send -> send.isDone() && !send.isCompletedExceptionally());
   }
 
   /** Replaces and removes nodes 0 to 2 in turn. The result restarts node 0. */
