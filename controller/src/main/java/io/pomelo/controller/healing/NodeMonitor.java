@@ -74,6 +74,7 @@ public final class NodeMonitor {
     nextProbeTimeMs =
         nowMs + Math.min(MAX_PROBE_INTERVAL_MS, policy.getDelayMs() / MIN_PROBES_PER_DELAY);
     List<HealthIssue> previousIssues = decision.issues();
+    policy.setFounders(plan.nodes());
     decision = policy.makeDecision(nowMs, Instant.ofEpochMilli(clock.getWallTimeMs()));
     decision.issues().stream()
         .filter(

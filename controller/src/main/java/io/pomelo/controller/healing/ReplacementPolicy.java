@@ -11,6 +11,7 @@ import io.pomelo.protocol.metadata.SettingTable;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.node.NodeProfile;
 import io.pomelo.protocol.node.NodeReport;
 import io.pomelo.raft.config.RaftTimeouts;
@@ -70,12 +71,17 @@ final class ReplacementPolicy {
   private long changeTimeMs;
 
   private List<NodeMetadata> availableSpares = List.of();
+  private List<NodeDescriptor> founders = List.of();
 
   ReplacementPolicy(MetadataCatalog catalog, NodeLiveness liveness, long nowMs) {
     this.catalog = catalog;
     this.liveness = liveness;
     outageTimeMs = nowMs;
     changeTimeMs = nowMs;
+  }
+
+  void setFounders(List<NodeDescriptor> founders) {
+    this.founders = founders;
   }
 
   /** Returns Long.MAX_VALUE if replacement is turned off. */
@@ -166,7 +172,17 @@ final class ReplacementPolicy {
 
   private boolean mayJoinGroupOf(NodeMetadata spare, NodeMetadata member) {
     return getSettings().getValue(ClusterSetting.SPARE_REUSE).equals(ClusterSetting.ANY_GROUP)
-        || !catalog.getRegistry().hasServedOtherGroup(spare, member.groupId());
+        || !hasServedOtherGroup(spare, member.groupId());
+  }
+
+  /** The registry lacks the departures from before format version 5. */
+  private boolean hasServedOtherGroup(NodeMetadata spare, int groupId) {
+    return catalog.getRegistry().hasServedOtherGroup(spare, groupId)
+        || founders.stream()
+            .anyMatch(
+                founder ->
+                    founder.clientAddress().equals(spare.clientAddress())
+                        && founder.groupId() != groupId);
   }
 
   private String describeLackOfSpares(NodeMetadata lostNode) {
