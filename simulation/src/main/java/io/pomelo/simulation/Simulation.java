@@ -85,7 +85,8 @@ public final class Simulation {
     this(kernel, clusterSettings, workloadSettings, 0);
   }
 
-  private Simulation(
+  /** The nodes of {@code spareGroupCount} further groups run, and can be added to the cluster. */
+  public Simulation(
       Kernel kernel,
       ClusterSettings clusterSettings,
       WorkloadSettings workloadSettings,

@@ -169,6 +169,13 @@ public final class SimulatedCluster {
     return List.copyOf(secondRegion);
   }
 
+  /** Gives the nodes of {@code region} the indexes of a spare group, before it is added. */
+  public void assignSpareGroup(int groupId, List<Machine> region) {
+    region.stream()
+        .filter(machine -> machine.getConfig().groupId() == groupId)
+        .forEach(machine -> machines.set(machine.getConfig().nodeId(), machine));
+  }
+
   /** Returns the machines that a client is configured with. */
   public List<Machine> listServers() {
     return secondRegion.isEmpty()

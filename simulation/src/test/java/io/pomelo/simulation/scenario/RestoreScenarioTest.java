@@ -642,7 +642,7 @@ class RestoreScenarioTest {
   }
 
   /** The workload's clients would be witnesses too, and its checker allows no loss. */
-  private static Scenario stopWorkload(Scenario scenario) {
+  static Scenario stopWorkload(Scenario scenario) {
     scenario.beginMajorityOutage();
     scenario.workload.getClients().forEach(ClientMachine::crashProcess);
     scenario.runForMs(6000);

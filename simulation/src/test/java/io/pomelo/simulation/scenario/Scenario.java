@@ -88,11 +88,12 @@ final class Scenario {
         brokerOptions,
         brokerReplicaOptions,
         FormatVersion.CURRENT,
-        SEED);
+        SEED,
+        /* spareGroupCount= */ 0);
   }
 
   Scenario(ClusterShape shape) {
-    this(shape, BROKER_OPTIONS, REPLICA_OPTIONS, FormatVersion.CURRENT, SEED);
+    this(shape, BROKER_OPTIONS, REPLICA_OPTIONS, FormatVersion.CURRENT, SEED, /* spareGroupCount= */ 0);
   }
 
   private Scenario(
@@ -100,7 +101,8 @@ final class Scenario {
       BrokerOptions brokerOptions,
       ReplicaOptions brokerReplicaOptions,
       int formatVersion,
-      long seed) {
+      long seed,
+      int spareGroupCount) {
     kernel = new Kernel(seed, new PrintWriter(trace));
     ReplicaLimits limits = new ReplicaLimits(brokerOptions, brokerReplicaOptions, REPLICA_OPTIONS);
     simulation =
@@ -113,7 +115,8 @@ final class Scenario {
                     MEBIBYTE,
                     limits)
                 .withNodes(shape.replicaCount(), shape.spareCount()),
-            WORKLOAD);
+            WORKLOAD,
+            spareGroupCount);
     cluster = simulation.getCluster();
     workload = simulation.getWorkload();
     cluster.getMachines().forEach(machine -> machine.setMaxFormatVersion(formatVersion));
@@ -130,8 +133,13 @@ final class Scenario {
   }
 
   static Scenario startWithSeed(long seed, int formatVersion, int groupCount) {
+    return startWithSpareGroups(seed, formatVersion, groupCount, /* spareGroupCount= */ 0);
+  }
+
+  /** The nodes of {@code spareGroupCount} further groups run, and can be added to the cluster. */
+  static Scenario startWithSpareGroups(long seed, int formatVersion, int groupCount, int spareGroupCount) {
     return new Scenario(
-        ClusterShape.ofGroups(groupCount), BROKER_OPTIONS, REPLICA_OPTIONS, formatVersion, seed);
+        ClusterShape.ofGroups(groupCount), BROKER_OPTIONS, REPLICA_OPTIONS, formatVersion, seed, spareGroupCount);
   }
 
   void changeSetting(ClusterSetting setting, String value) {

@@ -1,11 +1,15 @@
 package io.pomelo.simulation.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.Broker;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.AddGroupRequest;
 import io.pomelo.protocol.node.NodeDescriptor;
+import io.pomelo.protocol.node.TransferLeadershipRequest;
 import io.pomelo.protocol.region.ChangeRegionsRequest;
 import io.pomelo.protocol.region.ChangeRegionsRequest.Action;
 import io.pomelo.protocol.region.ExchangeRegionsRequest;
@@ -15,6 +19,7 @@ import io.pomelo.protocol.region.RegionReport;
 import io.pomelo.raft.Replica;
 import io.pomelo.server.NodeReplicas;
 import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.cluster.ReplicaGroup;
 import io.pomelo.simulation.cluster.SingleRequest;
 import io.pomelo.simulation.fault.UndoList;
 import io.pomelo.simulation.kernel.EventLoop;
@@ -26,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -34,11 +40,13 @@ import java.util.function.Consumer;
 /** Adds a standby region to a scenario, and sends the requests of the operator's commands. */
 final class SecondRegion {
   private static final long RETRY_INTERVAL_MS = 100;
+  private static final long CHANGE_TIMEOUT_MS = 15_000;
 
   private final Scenario scenario;
   private final List<List<Machine>> regions;
   private final Host host;
   private final EventLoop eventLoop;
+  private List<Integer> standbyNodeIds = List.of();
   private long epoch;
 
   SecondRegion(Scenario scenario) {
@@ -54,12 +62,103 @@ final class SecondRegion {
     regions =
         List.of(List.copyOf(scenario.cluster.getMachines()), scenario.cluster.startSecondRegion());
     scenario.runForMs(10);
+    addStandby();
+  }
+
+  /** Gives each group of the topology its standby nodes, and waits for their copies. */
+  void addStandby() {
+    assertThat(tryAddStandby()).as("the refusal of the standby").isEmpty();
+  }
+
+  /** As {@link #addStandby}, but returns the controller's last refusal, if any. */
+  Optional<String> tryAddStandby() {
+    List<Machine> machines = getStandby().stream().filter(this::isInTopology).toList();
+    Optional<String> refusal = trySetStandby(machines);
+    if (refusal.isEmpty()) {
+      awaitStandby();
+    }
+    return refusal;
+  }
+
+  /** Returns the controller's last refusal, if any. */
+  Optional<String> tryRemoveStandby() {
+    return trySetStandby(List.of());
+  }
+
+  /** The request has the epoch that the controller's leader reports, as with one --server. */
+  private Optional<String> trySetStandby(List<Machine> machines) {
     List<NodeDescriptor> nodes =
-        getStandby().stream().map(machine -> fetchReport(machine).node()).toList();
-    repeatChange(
-        new ChangeRegionsRequest(Action.SET_STANDBY, 0, nodes),
-        () -> getStandby().stream().anyMatch(machine -> machine.findReplicas().isPresent()));
-    awaitStandby();
+        machines.stream().map(machine -> fetchReport(machine).node()).toList();
+    long deadlineMs = scenario.kernel.getWallTimeMs() + CHANGE_TIMEOUT_MS;
+    while (true) {
+      Machine leader = awaitControllerLeader();
+      CompletableFuture<Optional<String>> response = new CompletableFuture<>();
+      SingleRequest.sendRequest(
+          host,
+          eventLoop,
+          leader,
+          FrameType.CHANGE_REGIONS,
+          new ChangeRegionsRequest(Action.SET_STANDBY, fetchReport(leader).version().epoch(), nodes),
+          _ -> response.complete(Optional.empty()),
+          (_, error) -> response.complete(Optional.of(error.message())));
+      Optional<String> refusal = scenario.awaitResult(response);
+      if (refusal.isEmpty()) {
+        standbyNodeIds = nodes.stream().map(NodeDescriptor::nodeId).toList();
+      }
+      if (refusal.isEmpty() || scenario.kernel.getWallTimeMs() >= deadlineMs) {
+        return refusal;
+      }
+      scenario.runForMs(RETRY_INTERVAL_MS);
+    }
+  }
+
+  boolean hasStandby() {
+    return !standbyNodeIds.isEmpty();
+  }
+
+  private boolean isInTopology(Machine machine) {
+    return scenario.cluster.getTopology().findNode(machine.getConfig().nodeId()) != null;
+  }
+
+  Machine awaitControllerLeader() {
+    ReplicaGroup controller = scenario.cluster.getControllerGroup();
+    scenario.runUntil("the controller has a leader", () -> controller.findLeader().isPresent());
+    return controller.findLeader().orElseThrow();
+  }
+
+  /** Makes {@code target}, a member of the primary's controller, its leader. */
+  void transferControllerLeadership(Machine target) {
+    repeatRequest(
+        FrameType.TRANSFER_LEADERSHIP,
+        new TransferLeadershipRequest(/* controller= */ true, target.getConfig().nodeId()),
+        () -> scenario.cluster.getControllerGroup().findLeader().equals(Optional.of(target)));
+  }
+
+  /** Restarts {@code machines} with empty disks. */
+  void eraseMachines(List<Machine> machines) {
+    for (Machine machine : machines) {
+      machine.killProcess();
+      machine.getDisk().eraseFiles();
+    }
+    scenario.runUntil(
+        "the erased nodes run",
+        () -> machines.stream().allMatch(machine -> machine.findInstance().isPresent()));
+    scenario.runForMs(10);
+  }
+
+  /** Adds a spare group in the primary region, as {@code cluster add-group} does. */
+  void addGroup(int groupId) {
+    scenario.cluster.assignSpareGroup(groupId, getPrimary());
+    List<NodeDescriptor> nodes = scenario.cluster.tryEnlistGroup(groupId).orElseThrow();
+    repeatRequest(
+        FrameType.ADD_GROUP,
+        new AddGroupRequest(
+            new UUID(-1, groupId),
+            nodes.stream().map(NodeDescriptor::toMetadata).toList(),
+            nodes.stream().map(NodeDescriptor::directoryId).toList()),
+        () -> scenario.cluster.getTopology().findGroup(groupId) != null);
+    scenario.cluster.offerPlan(groupId);
+    awaitPrimary();
   }
 
   List<Machine> getPrimary() {
@@ -99,6 +198,7 @@ final class SecondRegion {
         () ->
             getStandby().stream()
                 .filter(machine -> !machine.getConfig().isSpare())
+                .filter(machine -> standbyNodeIds.contains(machine.getConfig().nodeId()))
                 .allMatch(
                     machine ->
                         findBroker(machine)
@@ -115,7 +215,7 @@ final class SecondRegion {
   void awaitPrimary() {
     scenario.runUntil(
         "the region of epoch " + epoch + " serves",
-        () -> scenario.cluster.getMachines().equals(getPrimary()) && scenario.cluster.isHealthy());
+        () -> scenario.cluster.getMachines().stream().filter(this::isInTopology).allMatch(getPrimary()::contains) && scenario.cluster.isHealthy());
   }
 
   private static Optional<Replica<Broker>> findBroker(Machine machine) {
@@ -124,7 +224,7 @@ final class SecondRegion {
 
   /** Repeats the request until some node knows the decision. */
   void decideSwitchover() {
-    repeatChange(new ChangeRegionsRequest(Action.SWITCH_OVER, epoch, List.of()), this::isDecided);
+    repeatRequest(FrameType.CHANGE_REGIONS, new ChangeRegionsRequest(Action.SWITCH_OVER, epoch, List.of()), this::isDecided);
     epoch++;
   }
 
@@ -150,7 +250,7 @@ final class SecondRegion {
         plan.failOverTo(
             isSecond,
             new Region(
-                region.stream().map(member -> fetchReport(member).node()).toList(),
+                region.stream().filter(this::isInTopology).map(member -> fetchReport(member).node()).toList(),
                 plan.getRegion(isSecond).controllerNodeIds()),
             RestoreGeneration.computeNextValue(
                 plan.failoverTerm(), scenario.kernel.getWallTimeMs()),
@@ -165,26 +265,26 @@ final class SecondRegion {
     epoch = next.getEpoch();
   }
 
-  private void repeatChange(ChangeRegionsRequest change, BooleanSupplier isDone) {
+  private void repeatRequest(FrameType type, Encodable request, BooleanSupplier isDone) {
     AtomicBoolean isStopped = new AtomicBoolean();
-    sendRepeatedly(change, isStopped);
-    scenario.runUntil("the controller has made the change " + change.action(), isDone);
+    sendRepeatedly(type, request, isStopped);
+    scenario.runUntil("the controller has served " + request, isDone);
     isStopped.set(true);
   }
 
-  private void sendRepeatedly(ChangeRegionsRequest change, AtomicBoolean isStopped) {
+  private void sendRepeatedly(FrameType type, Encodable request, AtomicBoolean isStopped) {
     if (!isStopped.get()) {
       scenario
           .cluster
           .getControllerGroup()
           .findLeader()
-          .ifPresent(leader -> sendRequest(leader, FrameType.CHANGE_REGIONS, change, _ -> {}));
+          .ifPresent(leader -> sendRequest(leader, type, request, _ -> {}));
       scenario.kernel.scheduleEvent(
-          RETRY_INTERVAL_MS * Kernel.MILLISECOND, () -> sendRepeatedly(change, isStopped));
+          RETRY_INTERVAL_MS * Kernel.MILLISECOND, () -> sendRepeatedly(type, request, isStopped));
     }
   }
 
-  private RegionReport fetchReport(Machine machine) {
+  RegionReport fetchReport(Machine machine) {
     CompletableFuture<RegionReport> report = new CompletableFuture<>();
     sendRequest(
         machine,

@@ -1,0 +1,1 @@
+# region-add-on-rebuilt-node-swaps-regions

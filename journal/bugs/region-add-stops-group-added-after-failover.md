@@ -1,0 +1,1 @@
+# region-add-stops-group-added-after-failover

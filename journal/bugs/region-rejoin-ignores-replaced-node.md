@@ -1,0 +1,1 @@
+# region-rejoin-ignores-replaced-node

@@ -1,0 +1,1 @@
+# region-remove-strands-switching-group
