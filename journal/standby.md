@@ -93,7 +93,7 @@ All are from three cores of a busy machine, which ran both regions and the gener
 ## Remaining work
 
 1. Measure T24 at a 30 ms round trip with `benchmarks/standby --server`, and five replicas in three regions beside it.
-2. Add a second region to the seeded simulator's random runs. Scenarios and the Raft simulation cover it now. `MemoryFileSystem` cannot rename a directory, so the end of a rejoin runs on real processes only.
+2. Add a second region to the seeded simulator's random runs under the checked workload. Scenarios, [seeds of the operator's commands](region-plan.md) and the Raft simulation cover it now. `MemoryFileSystem` cannot rename a directory, so the end of a rejoin runs on real processes only.
 3. `rejoin` asks the operator to decide the open transactions that only the old primary has. It could send their checks under the old ids instead.
 4. A standby that falls behind the primary's retained log restarts its own. Its relay is rebuilt first, but the other replicas then are together, so for a while one replica has a state.
 5. `add-group` does not extend the standby, and `remove-group` leaves the other region's processes running. `cluster restart` restarts the primary only; upgrade the standby first, node by node.

@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.NodeStatus;
@@ -51,7 +50,6 @@ class RejoinAfterTopologyChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "region-rejoin-ignores-replaced-node", message = "has no leader in the fenced region")
   void rejoinReadsTheSpareThatHasReplacedANode() throws Exception {
     LocalCluster first = startPrimaryWithStoppedStandby(/* spareCount= */ 1);
     String servers = first.getServers();
@@ -61,7 +59,9 @@ class RejoinAfterTopologyChangeTest {
     await()
         .atMost(TIMEOUT)
         .until(
-            () -> runOnServers(servers, "cluster transfer-leadership --to " + SPARE_ID).exitCode() == 0);
+            () ->
+                runOnServers(servers, "cluster transfer-leadership --to " + SPARE_ID).exitCode()
+                    == 0);
     await().atMost(TIMEOUT).until(() -> countControllerVoters(first) == 3);
     // Node 1 lacks the messages, so of the two nodes that return, only the spare can be elected.
     first.killNode(1);
@@ -80,7 +80,6 @@ class RejoinAfterTopologyChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "region-rejoin-ignores-replaced-node", message = "delivered messages")
   void rejoinReadsAGroupThatOnlyTheOldPrimaryHasAdded() throws Exception {
     LocalCluster first = startPrimaryWithStoppedStandby(/* spareCount= */ 0);
     runOnServers(first.getServers(), "cluster standby remove --force").parseJson();
@@ -115,7 +114,8 @@ class RejoinAfterTopologyChangeTest {
   private static long countControllerVoters(LocalCluster cluster) {
     return NodeConnector.UNSECURED
         .fetchStatuses(cluster.getConfigs().stream().map(NodeConfig::clientAddress).toList())
-        .values().stream()
+        .values()
+        .stream()
         .map(NodeStatus::controller)
         .filter(replica -> replica != null && replica.role() != NodeRole.LEARNER)
         .count();
@@ -148,10 +148,14 @@ class RejoinAfterTopologyChangeTest {
   private void rejoinAndCheckMessages() {
     String servers = second.getServers();
     JsonNode result =
-        runOnServers(servers, "cluster standby rejoin --force --timer-handles " + directory.resolve("handles"))
+        runOnServers(
+                servers,
+                "cluster standby rejoin --force --timer-handles " + directory.resolve("handles"))
             .parseJson();
 
-    assertThat(result.get("message_count").asInt()).as("delivered messages").isEqualTo(MESSAGE_COUNT);
+    assertThat(result.get("message_count").asInt())
+        .as("delivered messages")
+        .isEqualTo(MESSAGE_COUNT);
     assertThat(
             runOnServers(servers, "consume orders --idle-timeout 1m --count " + MESSAGE_COUNT)
                 .output()

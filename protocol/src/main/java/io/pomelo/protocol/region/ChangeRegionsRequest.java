@@ -11,7 +11,8 @@ import java.util.List;
  * The body of CHANGE_REGIONS, to the controller's leader. The response is empty.
  *
  * @param epoch the current one, so that a late or repeated request cannot switch back
- * @param standbyNodes all nodes of the standby region for SET_STANDBY; none removes it
+ * @param standbyNodes all nodes of the standby region for SET_STANDBY; none removes it. For
+ *     END_FENCE, those of the fenced region; none keeps those of the plan
  */
 public record ChangeRegionsRequest(Action action, long epoch, List<NodeDescriptor> standbyNodes)
     implements Encodable {

@@ -9,6 +9,7 @@ import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +23,9 @@ public record Region(List<NodeDescriptor> nodes, List<Integer> controllerNodeIds
   public static final int CONTROLLER = -1;
 
   public static final Region EMPTY = new Region(List.of(), List.of());
+
+  /** The directory id of a node that has joined its group while the region was the primary. */
+  private static final UUID UNKNOWN_DIRECTORY = new UUID(0, 0);
 
   public Region {
     nodes = List.copyOf(nodes);
@@ -68,6 +72,27 @@ public record Region(List<NodeDescriptor> nodes, List<Integer> controllerNodeIds
             .toList(),
         topology.groups(),
         controllerNodeIds);
+  }
+
+  /**
+   * Returns the nodes of {@code topology}. One that is still in its group keeps its directory id.
+   */
+  public Region followTopology(Topology topology) {
+    return new Region(
+        topology.nodes().stream()
+            .map(
+                node ->
+                    new NodeDescriptor(
+                        node.nodeId(),
+                        node.groupId(),
+                        findNode(node.nodeId())
+                            .filter(known -> known.groupId() == node.groupId())
+                            .map(NodeDescriptor::directoryId)
+                            .orElse(UNKNOWN_DIRECTORY),
+                        node.clientAddress(),
+                        node.peerAddress()))
+            .toList(),
+        topology.controllerNodeIds());
   }
 
   public static Region decode(ByteBuf source) {

@@ -79,6 +79,17 @@ public record RegionPlan(
     return getEpoch() > 0 && getEpoch() == version.failoverEpoch();
   }
 
+  /** Returns this plan with other standby nodes, at the same version. */
+  public RegionPlan withStandby(Region standby) {
+    return new RegionPlan(
+        version,
+        failoverTerm,
+        fenceTerm,
+        sharedPrefixes,
+        isSecondPrimary() ? standby : first,
+        isSecondPrimary() ? second : standby);
+  }
+
   /** Returns the next revision. The clock orders those of two successive controller leaders. */
   public RegionPlan revise(Region primary, Region standby, long newFenceTerm, long wallTimeMs) {
     return new RegionPlan(

@@ -3,6 +3,7 @@ package io.pomelo.protocol.region;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.NodeDescriptor;
 import java.util.Optional;
 import java.util.UUID;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId null until the node has been bootstrapped
  * @param isFenced whether a failover has left the node's replicas with another history
  * @param plan null if the request's version covers it
+ * @param topology the newest that the node's replicas have applied; null except in the response to
+ *     a query, and from a node of release 0.4.0
  */
 public record RegionReport(
     NodeDescriptor node,
@@ -22,7 +25,8 @@ public record RegionReport(
     boolean isFenced,
     @Nullable ReplicaReport broker,
     @Nullable ReplicaReport controller,
-    @Nullable RegionPlan plan)
+    @Nullable RegionPlan plan,
+    @Nullable Topology topology)
     implements Encodable {
   /** {@code groupId} is that of the node, or {@link Region#CONTROLLER}. */
   public Optional<ReplicaReport> findReplica(int groupId) {
@@ -37,7 +41,8 @@ public record RegionReport(
         source.readBoolean(),
         source.readBoolean() ? ReplicaReport.decode(source) : null,
         source.readBoolean() ? ReplicaReport.decode(source) : null,
-        source.readBoolean() ? RegionPlan.decode(source) : null);
+        source.readBoolean() ? RegionPlan.decode(source) : null,
+        source.isReadable() ? Topology.decode(source) : null);
   }
 
   @Override
@@ -51,5 +56,8 @@ public record RegionReport(
     Wire.writeOptional(target.writeBoolean(isFenced), broker);
     Wire.writeOptional(target, controller);
     Wire.writeOptional(target, plan);
+    if (topology != null) {
+      topology.encode(target);
+    }
   }
 }

@@ -4,7 +4,6 @@ import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.AbandonGroupsRequest;
 import io.pomelo.protocol.node.NodeDescriptor;
-import io.pomelo.protocol.region.ExchangeRegionsRequest;
 import io.pomelo.protocol.region.Region;
 import io.pomelo.protocol.region.RegionPlan;
 import io.pomelo.protocol.region.RegionReport;
@@ -147,20 +146,11 @@ public final class RegionFailover {
 
   /** Returns the view of the region once all of its groups serve. */
   public RegionView failOver(Duration timeout) throws IOException {
-    RegionPlan plan = createPlan();
-    ExchangeRegionsRequest exchange =
-        new ExchangeRegionsRequest(view.clusterId(), plan.version(), plan, null);
-    List<Exception> failures =
-        ConcurrentTasks.tryForEach(
-            listAddresses(),
-            address ->
-                view.connector()
-                    .createClient(address)
-                    .sendRequest(FrameType.EXCHANGE_REGIONS, exchange, NodeClient.STATUS_TIMEOUT));
+    RegionView next = new RegionView(view.connector(), view.clusterId(), createPlan(), Map.of());
+    List<Exception> failures = ConcurrentTasks.tryForEach(listAddresses(), next::sendPlan);
     if (failures.size() == region.nodes().size()) {
       throw new IOException(failures.getFirst().getMessage(), failures.getFirst());
     }
-    RegionView next = new RegionView(view.connector(), view.clusterId(), plan, Map.of());
     if (!listMissingGroupIds().isEmpty()) {
       abandonMissingGroups(next, timeout);
     }

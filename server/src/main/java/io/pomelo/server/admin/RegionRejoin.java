@@ -97,6 +97,8 @@ public final class RegionRejoin implements Closeable {
       RegionReport report =
           Objects.requireNonNull(view.reports().get(member.node().clientAddress()));
       if (!report.isFenced() || !report.version().covers(view.plan().version())) {
+        // The primary tells only the nodes that its own plan lists.
+        view.sendPlan(member.getAddress());
         throw new IOException(member.getAddress() + " has not learned of the failover yet");
       }
     }

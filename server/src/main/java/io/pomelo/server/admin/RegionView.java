@@ -1,11 +1,13 @@
 package io.pomelo.server.admin;
 
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.region.ExchangeRegionsRequest;
 import io.pomelo.protocol.region.Region;
 import io.pomelo.protocol.region.RegionPlan;
 import io.pomelo.protocol.region.RegionReport;
+import io.pomelo.protocol.region.RegionVersion;
 import io.pomelo.protocol.region.ReplicaReport;
 import io.pomelo.protocol.region.ReplicaReport.State;
 import io.pomelo.server.config.HostPort;
@@ -28,7 +30,8 @@ import java.util.stream.Stream;
 /**
  * What the nodes of both regions reported at about one time.
  *
- * @param plan the newest of any node; {@link RegionPlan#NONE} if the cluster never had a standby
+ * @param plan the newest of any node; {@link RegionPlan#NONE} if the cluster never had a standby. A
+ *     fenced region has the nodes of its own topology, which the failover may not have known
  * @param reports by client address; a node that did not answer has none
  */
 public record RegionView(
@@ -45,7 +48,7 @@ public record RegionView(
       throws IOException {
     Map<HostPort, RegionReport> reports = new ConcurrentHashMap<>();
     ConcurrentTasks.Task<HostPort> query =
-        address -> reports.put(address, fetchReport(connector, address));
+        address -> reports.put(address, fetchReport(connector.createClient(address)));
     List<Exception> failures = ConcurrentTasks.tryForEach(servers, query);
     UUID clusterId =
         servers.stream()
@@ -56,14 +59,16 @@ public record RegionView(
     Set<HostPort> queriedAddresses = new HashSet<>(servers);
     while (true) {
       reports.values().removeIf(report -> !clusterId.equals(report.clusterId()));
-      RegionPlan plan =
-          reports.values().stream()
-              .flatMap(report -> Stream.ofNullable(report.plan()))
-              .reduce(RegionPlan.NONE, RegionPlan::mergePlan);
+      RegionPlan plan = mergePlans(reports.values());
+      // A node that was rebuilt or added may lack the plan that the others have.
+      Region primary =
+          plan.equals(RegionPlan.NONE)
+              ? findNewestTopology(reports.values().stream())
+                  .map(Region.EMPTY::followTopology)
+                  .orElse(Region.EMPTY)
+              : plan.getPrimary();
       List<HostPort> addresses =
-          listAddresses(plan.first(), plan.second()).stream()
-              .filter(queriedAddresses::add)
-              .toList();
+          listAddresses(primary, plan.getStandby()).stream().filter(queriedAddresses::add).toList();
       if (addresses.isEmpty()) {
         Map<String, RegionReport> reportsByAddress = new HashMap<>();
         reports
@@ -75,14 +80,38 @@ public record RegionView(
     }
   }
 
-  static RegionReport fetchReport(NodeConnector connector, HostPort address) throws IOException {
+  private static RegionPlan mergePlans(Collection<RegionReport> reports) {
+    RegionPlan plan =
+        reports.stream()
+            .flatMap(report -> Stream.ofNullable(report.plan()))
+            .reduce(RegionPlan.NONE, RegionPlan::mergePlan);
+    // The topology names the other region if the failover has interrupted a switchover.
+    return findNewestTopology(reports.stream().filter(RegionReport::isFenced))
+        .filter(topology -> plan.isStandbyFenced() && plan.getStandby().isPublishedIn(topology))
+        .map(topology -> plan.withStandby(plan.getStandby().followTopology(topology)))
+        .orElse(plan);
+  }
+
+  private static Optional<Topology> findNewestTopology(Stream<RegionReport> reports) {
+    return reports
+        .flatMap(report -> Stream.ofNullable(report.topology()))
+        .max(Comparator.comparingLong(Topology::version));
+  }
+
+  /** Gives the plan to a node, which adopts it unless its own is newer. */
+  void sendPlan(HostPort address) throws IOException {
+    connector
+        .createClient(address)
+        .sendRequest(
+            FrameType.EXCHANGE_REGIONS,
+            new ExchangeRegionsRequest(clusterId, plan.version(), plan, null),
+            NodeClient.STATUS_TIMEOUT);
+  }
+
+  static RegionReport fetchReport(NodeClient node) throws IOException {
     return RegionReport.decode(
-        connector
-            .createClient(address)
-            .sendRequest(
-                FrameType.EXCHANGE_REGIONS,
-                ExchangeRegionsRequest.QUERY,
-                NodeClient.STATUS_TIMEOUT));
+        node.sendRequest(
+            FrameType.EXCHANGE_REGIONS, ExchangeRegionsRequest.QUERY, NodeClient.STATUS_TIMEOUT));
   }
 
   private static String describeFailures(List<Exception> failures) {
@@ -109,7 +138,7 @@ public record RegionView(
         node ->
             newReports.put(
                 node.clientAddress(),
-                fetchReport(connector, HostPort.parse(node.clientAddress()))));
+                fetchReport(connector.createClient(HostPort.parse(node.clientAddress())))));
     return new RegionView(connector, clusterId, plan, newReports);
   }
 
@@ -171,6 +200,21 @@ public record RegionView(
             groupId ->
                 !listMembers(plan.getPrimary(), groupId, State.STANDBY, State.LEADING).isEmpty()
                     || findLeader(plan.getStandby(), groupId, State.SERVING).isPresent());
+  }
+
+  /** Throws unless a majority of the primary's controller nodes has a plan of {@code version}. */
+  void checkMajorityHas(RegionVersion version) throws IOException {
+    List<NodeDescriptor> members = plan.getPrimary().listMembers(Region.CONTROLLER);
+    long holderCount =
+        members.stream()
+            .flatMap(node -> Stream.ofNullable(reports.get(node.clientAddress())))
+            .filter(report -> report.version().covers(version))
+            .count();
+    if (2 * holderCount <= members.size()) {
+      throw new IOException(
+          "only %d of the controller's %d nodes have the change; start the others, and see 'pomelo cluster standby status'"
+              .formatted(holderCount, members.size()));
+    }
   }
 
   public void checkHasStandby() {

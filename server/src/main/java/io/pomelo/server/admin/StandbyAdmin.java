@@ -10,6 +10,7 @@ import io.pomelo.protocol.region.ChangeRegionsRequest.Action;
 import io.pomelo.protocol.region.Region;
 import io.pomelo.protocol.region.RegionPlan;
 import io.pomelo.protocol.region.RegionReport;
+import io.pomelo.protocol.region.RegionVersion;
 import io.pomelo.protocol.region.ReplicaReport;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.support.ConcurrentTasks;
@@ -26,6 +27,9 @@ public record StandbyAdmin(NodeConnector connector, List<HostPort> servers) {
   /** Covers an election of the controller, and a round of its reports. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
 
+  /** Covers several rounds in which the controller's leader passes the plan on. */
+  private static final Duration GOSSIP_TIMEOUT = Duration.ofSeconds(3);
+
   public RegionView fetchView() throws IOException {
     return RegionView.fetchView(connector, servers);
   }
@@ -41,7 +45,7 @@ public record StandbyAdmin(NodeConnector connector, List<HostPort> servers) {
     ConcurrentTasks.runForEach(
         addresses,
         address -> {
-          RegionReport report = RegionView.fetchReport(connector, address);
+          RegionReport report = RegionView.fetchReport(connector.createClient(address));
           NodeDescriptor node = report.node();
           if (primary.nodes().stream()
               .noneMatch(member -> member.clientAddress().equals(node.clientAddress()))) {
@@ -119,7 +123,7 @@ public record StandbyAdmin(NodeConnector connector, List<HostPort> servers) {
   }
 
   void endFence(RegionView view) throws IOException {
-    changeRegions(Action.END_FENCE, view.plan().getEpoch(), List.of());
+    changeRegions(Action.END_FENCE, view.plan().getEpoch(), view.plan().getStandby().nodes());
   }
 
   /** Exchanges the roles of the regions, or only waits for a switchover that is running. */
@@ -148,18 +152,24 @@ public record StandbyAdmin(NodeConnector connector, List<HostPort> servers) {
     }
   }
 
+  /** Returns once every later leader of the controller would learn of the change. */
   private void changeRegions(Action action, long epoch, List<NodeDescriptor> nodes)
       throws IOException {
     Retries.runWithRetries(
-        REQUEST_TIMEOUT, () -> sendChange(new ChangeRegionsRequest(action, epoch, nodes)));
+        REQUEST_TIMEOUT,
+        () -> {
+          NodeClient leader = sendChange(new ChangeRegionsRequest(action, epoch, nodes));
+          RegionVersion version = RegionView.fetchReport(leader).version();
+          Retries.runWithRetries(GOSSIP_TIMEOUT, () -> fetchView().checkMajorityHas(version));
+        });
   }
 
-  /** Throws an IOException if a repetition may succeed. */
-  private void sendChange(ChangeRegionsRequest change) throws IOException {
+  /** Returns the controller's leader. Throws an IOException if a repetition may succeed. */
+  private NodeClient sendChange(ChangeRegionsRequest change) throws IOException {
     RegionView view = fetchView();
-
+    // Without a standby, the plan may lack the controller's current nodes.
     NodeClient leader =
-        view.plan().getPrimary().nodes().isEmpty()
+        !view.plan().hasStandby()
             ? NodeRegistration.findControllerLeader(
                 connector, connector.fetchPlan(servers, NodeClient.STATUS_TIMEOUT))
             : connector.createClient(
@@ -168,6 +178,7 @@ public record StandbyAdmin(NodeConnector connector, List<HostPort> servers) {
                     .getAddress());
     try {
       leader.sendRequest(FrameType.CHANGE_REGIONS, change, NodeClient.STATUS_TIMEOUT);
+      return leader;
     } catch (IOException e) {
       if (e.getCause() instanceof PomeloException refusal
           && (refusal.getErrorCode() == ErrorCode.INVALID_ARGUMENT

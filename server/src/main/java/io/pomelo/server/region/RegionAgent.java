@@ -110,9 +110,10 @@ public final class RegionAgent {
   /** Returns {@code plan} with the nodes of this node's region. The logs name the primary's. */
   public BootstrapPlan translatePlan(BootstrapPlan plan) {
     Region region = store.getLocalRegion();
-    // Until the publication, a plan with this region's nodes is an earlier translation.
+    // Until the publication, a plan with this region's nodes is an earlier translation. A fenced
+    // region may have changed its nodes after the last revision that the failover knew.
     if (region.nodes().isEmpty()
-        || (store.isPrimary()
+        || ((store.isPrimary() || store.isFenced())
             && status.isBrokerPublished()
             && region.isPublishedIn(plan.topology()))) {
       return plan;
@@ -216,7 +217,7 @@ public final class RegionAgent {
     } else {
       ExchangeRegionsRequest exchange = request.decodeBody(body, ExchangeRegionsRequest::decode);
       handleExchange(exchange);
-      request.sendResponse(status.createReport(exchange.knownVersion()));
+      request.sendResponse(status.createReport(exchange));
     }
   }
 
@@ -315,6 +316,7 @@ public final class RegionAgent {
     role.setStandbyExpected(plan.hasStandby() && !plan.isStandbyFenced());
     if (store.isPrimary()) {
       if (plan.isFailover()
+          && isSubjectToFailover(role, groupId)
           && listNodeIds(local, groupId).contains(host.getDescriptor().nodeId())
           && store.isListed()
           && replica.getStatus().term() < plan.failoverTerm()) {
@@ -325,9 +327,27 @@ public final class RegionAgent {
       if (epoch.number() < plan.getEpoch()
           && !plan.isFailover()
           && !remote.listMembers(groupId).isEmpty()) {
-        replica.handOver(plan.getEpoch(), plan.failoverTerm(), listVoters(remote, groupId));
+        // A group that was added after the failover has lower terms. With the failover's term, a
+        // replica that misses the handover would take itself for one that the failover has left.
+        long failoverTerm =
+            replica.getStatus().term() < plan.failoverTerm()
+                ? epoch.failoverTerm()
+                : plan.failoverTerm();
+        replica.handOver(plan.getEpoch(), failoverTerm, listVoters(remote, groupId));
       }
     }
+  }
+
+  /**
+   * A failover names the directories that it was decided for. Any other replica that takes part in
+   * Raft was added, rebuilt or restored since, and has voters of its own.
+   */
+  private boolean isSubjectToFailover(RegionRole role, int groupId) {
+    NodeDescriptor node = host.getDescriptor();
+    return !role.isActive()
+        || role.isFenced()
+        || listVoters(store.getLocalRegion(), groupId)
+            .contains(new Voter(node.nodeId(), node.directoryId()));
   }
 
   private static List<Integer> listNodeIds(Region region, int groupId) {

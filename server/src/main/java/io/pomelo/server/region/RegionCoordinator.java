@@ -21,7 +21,6 @@ import io.pomelo.server.admin.ControllerPlacement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -32,8 +31,6 @@ final class RegionCoordinator {
 
   /** A new leader has asked all nodes by then. */
   private static final long FIRST_REPORT_TIMEOUT_MS = 2000;
-
-  private static final UUID UNKNOWN_DIRECTORY = new UUID(0, 0);
 
   private final Replica<Controller> leader;
   private final RegionStore store;
@@ -78,13 +75,46 @@ final class RegionCoordinator {
   /** Follows replaced nodes, erased disks, and added and removed groups. */
   void refreshPlan() {
     RegionPlan plan = store.getPlan();
-    if (isPublished() && plan.hasStandby()) {
+    if (isPublished() && gossip.isSpreadingPlan() && isPlanConfirmed()) {
       Region standby =
           plan.isStandbyFenced() ? plan.getStandby() : createStandby(plan.getStandby().nodes());
       if (!describePrimary().equals(plan.getPrimary()) || !standby.equals(plan.getStandby())) {
         revisePlan(standby, plan.fenceTerm());
       }
     }
+  }
+
+  /**
+   * Returns whether a majority of the controller's nodes has answered this leader, and no node has
+   * a newer plan. A revision of an older plan would undo changes, or exchange the regions' roles.
+   */
+  private boolean isPlanConfirmed() {
+    List<RegionReport> reports = listLocalReports();
+    List<Integer> controllerIds = getTopology().controllerNodeIds();
+    long voteCount =
+        reports.stream().filter(report -> controllerIds.contains(report.node().nodeId())).count();
+    // Nodes that were rebuilt or added without a standby may all lack the plan.
+    boolean hasWaited =
+        store.getChangeCount() > 0
+            || reports.size() == getTopology().nodes().size()
+            || clock.getMonotonicMs() - startTimeMs >= FIRST_REPORT_TIMEOUT_MS;
+    return hasWaited
+        && 2 * voteCount > controllerIds.size()
+        && reports.stream().allMatch(report -> store.getPlan().version().covers(report.version()));
+  }
+
+  private List<RegionReport> listLocalReports() {
+    return getTopology().nodes().stream()
+        .flatMap(node -> gossip.findReportSince(node.nodeId(), startTimeMs).stream())
+        .toList();
+  }
+
+  /** A leader that the plan does not list finds its region by the other nodes of the topology. */
+  private void fetchPlan() {
+    listLocalReports().stream()
+        .flatMap(report -> Stream.ofNullable(report.plan()))
+        .forEach(plan -> store.adoptPlan(plan, region -> region.isPublishedIn(getTopology())));
+    gossip.queryAllNodes();
   }
 
   private void revisePlan(Region standby, long fenceTerm) {
@@ -95,22 +125,7 @@ final class RegionCoordinator {
 
   /** Keeps the directory ids, which name a failover's first voters to a node that has missed it. */
   private Region describePrimary() {
-    return new Region(
-        getTopology().nodes().stream()
-            .map(
-                node ->
-                    new NodeDescriptor(
-                        node.nodeId(),
-                        node.groupId(),
-                        store
-                            .getLocalRegion()
-                            .findNode(node.nodeId())
-                            .map(NodeDescriptor::directoryId)
-                            .orElse(UNKNOWN_DIRECTORY),
-                        node.clientAddress(),
-                        node.peerAddress()))
-            .toList(),
-        getTopology().controllerNodeIds());
+    return store.getLocalRegion().followTopology(getTopology());
   }
 
   private NodeDescriptor updateDirectory(NodeDescriptor node) {
@@ -127,9 +142,15 @@ final class RegionCoordinator {
   }
 
   private Region createStandby(List<NodeDescriptor> candidates) {
-    List<NodeDescriptor> nodes =
+    return placeController(
         candidates.stream()
             .filter(node -> node.groupId() < 0 || getTopology().findGroup(node.groupId()) != null)
+            .toList());
+  }
+
+  private Region placeController(List<NodeDescriptor> standbyNodes) {
+    List<NodeDescriptor> nodes =
+        standbyNodes.stream()
             .map(this::updateDirectory)
             .sorted(Comparator.comparingInt(NodeDescriptor::nodeId))
             .toList();
@@ -155,17 +176,45 @@ final class RegionCoordinator {
 
   /** Throws a PomeloException unless the change has been made or, for a switchover, proposed. */
   void changeRegions(ChangeRegionsRequest change) {
-    RegionPlan plan = store.getPlan();
-    if (change.epoch() != plan.getEpoch()) {
-      throw newRefusal("the cluster's epoch is " + plan.getEpoch() + ", not " + change.epoch());
-    }
     if (!isPublished()) {
       throw newDelay("the last switchover or failover has not finished");
+    }
+    if (!isPlanConfirmed()) {
+      fetchPlan();
+      throw newDelay(
+          "the controller's leader has not compared its region plan with a majority of the controller's nodes; start those nodes, and repeat the command");
+    }
+    RegionPlan plan = store.getPlan();
+    if (change.epoch() != plan.getEpoch()) {
+      throw newRefusal(
+          "the cluster's epoch is %d, not %d; see 'pomelo cluster standby status', and repeat the command"
+              .formatted(plan.getEpoch(), change.epoch()));
+    }
+    // An unapplied command may hand the controller over, add a group or start a replacement.
+    if (leader.getLog().getUnappliedBytes() > 0) {
+      throw newDelay("the controller is applying another change");
     }
     switch (change.action()) {
       case SET_STANDBY -> setStandby(change.standbyNodes());
       case SWITCH_OVER -> switchOver();
-      case END_FENCE -> revisePlan(plan.getStandby(), 0);
+      case END_FENCE -> endFence(change.standbyNodes());
+    }
+  }
+
+  /** Lists the nodes of a group that the primary lacks once, so that they end their fence too. */
+  private void endFence(List<NodeDescriptor> nodes) {
+    if (store.getPlan().isStandbyFenced()) {
+      checkStandbyNodes(nodes);
+      revisePlan(nodes.isEmpty() ? store.getPlan().getStandby() : placeController(nodes), 0);
+    }
+  }
+
+  private void checkStandbyNodes(List<NodeDescriptor> nodes) {
+    if (new Region(nodes, List.of()).isPublishedIn(getTopology())) {
+      throw newRefusal("a node of the primary region cannot be its standby");
+    }
+    if (nodes.stream().map(NodeDescriptor::nodeId).distinct().count() < nodes.size()) {
+      throw newRefusal("two nodes of the standby region have the same node id");
     }
   }
 
@@ -177,13 +226,8 @@ final class RegionCoordinator {
     if (!nodes.isEmpty() && store.getPlan().isStandbyFenced()) {
       throw newRefusal(describeFence());
     }
+    checkStandbyNodes(nodes);
     Region standby = new Region(nodes, List.of());
-    if (standby.isPublishedIn(getTopology())) {
-      throw newRefusal("a node of the primary region cannot be its standby");
-    }
-    if (nodes.stream().map(NodeDescriptor::nodeId).distinct().count() < nodes.size()) {
-      throw newRefusal("two nodes of the standby region have the same node id");
-    }
     for (int groupId : nodes.stream().map(NodeDescriptor::groupId).distinct().toList()) {
       int expectedCount = getTopology().listGroupNodes(groupId).size();
       if (groupId >= 0 && standby.listMembers(groupId).size() != expectedCount) {
@@ -192,7 +236,44 @@ final class RegionCoordinator {
                 .formatted(groupId, standby.listMembers(groupId).size(), expectedCount));
       }
     }
+    for (GroupMetadata group : getTopology().groups()) {
+      checkGroupAcceptsPlan(group.groupId());
+      if (!store.getRemoteRegion().listMembers(group.groupId()).stream()
+          .allMatch(node -> standby.hasAddress(node.clientAddress()))) {
+        checkSwitchoverFinished(group.groupId());
+      }
+    }
     revisePlan(createStandby(nodes), 0);
+  }
+
+  /** A node of release 0.4.0 repeats the last failover on a group that was added since. */
+  private void checkGroupAcceptsPlan(int groupId) {
+    if (leader.getFormatVersion() < FormatVersion.V5
+        && store.getPlan().isFailover()
+        && !store.getPlan().hasStandby()
+        && store.getLocalRegion().listMembers(groupId).isEmpty()) {
+      throw newRefusal(
+          "group %d was added after a failover, so a standby needs format version 5; upgrade all nodes, and run 'pomelo cluster finalize-upgrade'"
+              .formatted(groupId));
+    }
+  }
+
+  /** Until a majority has taken over, the group needs the handover from its standby nodes. */
+  private void checkSwitchoverFinished(int groupId) {
+    RegionPlan plan = store.getPlan();
+    if (plan.getEpoch() == 0 || plan.isFailover()) {
+      return;
+    }
+    int memberCount = plan.getPrimary().listMembers(groupId).size();
+    int activeCount =
+        Stream.of(State.SERVING, State.LEADING, State.MEMBER)
+            .mapToInt(state -> listReplicas(groupId, /* isRemote= */ false, state).size())
+            .sum();
+    if (2 * activeCount <= memberCount) {
+      throw newDelay(
+          "group %d may still need its standby nodes: only %d of its %d replicas in the primary region answer and have finished the last switchover. Start its nodes and connect the regions, or run 'pomelo cluster standby failover' if a region is lost"
+              .formatted(groupId, activeCount, memberCount));
+    }
   }
 
   /** The committed handover of the controller's log is the decision; each group then follows. */
@@ -203,10 +284,6 @@ final class RegionCoordinator {
     }
     if (plan.isStandbyFenced()) {
       throw newRefusal(describeFence());
-    }
-    // An unapplied command may add a group or start a replacement.
-    if (leader.getLog().getUnappliedBytes() > 0) {
-      throw newDelay("the controller is applying another change");
     }
     if (leader.getStateMachine().isReplacingNodes()) {
       throw newDelay("a node is being replaced");

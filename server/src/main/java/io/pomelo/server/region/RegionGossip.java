@@ -3,9 +3,11 @@ package io.pomelo.server.region;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.region.ExchangeRegionsRequest;
@@ -65,6 +67,13 @@ final class RegionGossip {
         .filter(report -> report.node().clientAddress().equals(node.clientAddress()));
   }
 
+  /** Returns the last report of a node of this region, unless it arrived before {@code timeMs}. */
+  Optional<RegionReport> findReportSince(int nodeId, long timeMs) {
+    return Optional.ofNullable(reportsByPeerId.get(nodeId))
+        .filter(timed -> timed.receiveTimeMs() >= timeMs)
+        .map(TimedReport::report);
+  }
+
   private static int toPeerId(NodeDescriptor node, boolean isRemote) {
     return isRemote ? RemoteNodeIds.toRemoteId(node.nodeId()) : node.nodeId();
   }
@@ -84,13 +93,12 @@ final class RegionGossip {
   }
 
   void poll(boolean isControllerLeader) {
-    if (clock.getMonotonicMs() < nextExchangeTimeMs
-        || (store.isPrimary() && !store.getPlan().hasStandby())) {
+    if (clock.getMonotonicMs() < nextExchangeTimeMs || !isSpreadingPlan()) {
       return;
     }
     nextExchangeTimeMs = clock.getMonotonicMs() + INTERVAL_MS;
     if (isControllerLeader) {
-      listPeerIds().forEach(this::sendVersion);
+      queryAllNodes();
       return;
     }
     roundCount++;
@@ -103,6 +111,23 @@ final class RegionGossip {
     }
   }
 
+  /**
+   * The epoch outlasts the standby, so new nodes need the plan without one too. That waits for
+   * format version 5, since a node of release 0.4.0 repeats the last failover on an added group.
+   */
+  boolean isSpreadingPlan() {
+    return !store.isPrimary()
+        || store.getPlan().hasStandby()
+        || host.findBrokerReplica()
+            .filter(replica -> replica.getFormatVersion() >= FormatVersion.V5)
+            .isPresent();
+  }
+
+  /** Exchanges versions with all nodes of both regions now. */
+  void queryAllNodes() {
+    listPeerIds().forEach(this::sendVersion);
+  }
+
   /** Sends the plan to all nodes of both regions now. */
   void broadcastPlan() {
     listPeerIds().forEach(peerId -> sendRequest(peerId, store.getPlan(), null));
@@ -110,7 +135,8 @@ final class RegionGossip {
 
   private List<Integer> listPeerIds() {
     return Stream.concat(
-            store.getLocalRegion().nodes().stream().map(node -> toPeerId(node, false)),
+            Objects.requireNonNull(host.getPlan()).topology().nodes().stream()
+                .map(NodeMetadata::nodeId),
             store.getRemoteRegion().nodes().stream().map(node -> toPeerId(node, true)))
         .toList();
   }

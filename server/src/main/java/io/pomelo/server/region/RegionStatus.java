@@ -2,23 +2,27 @@ package io.pomelo.server.region;
 
 import io.pomelo.broker.Broker;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.protocol.region.ExchangeRegionsRequest;
 import io.pomelo.protocol.region.Region;
 import io.pomelo.protocol.region.RegionPlan;
 import io.pomelo.protocol.region.RegionReport;
-import io.pomelo.protocol.region.RegionVersion;
 import io.pomelo.protocol.region.ReplicaReport;
 import io.pomelo.protocol.region.ReplicaReport.State;
 import io.pomelo.raft.Replica;
 import io.pomelo.raft.export.LogDescription;
 import io.pomelo.raft.standby.RegionRole;
 import io.pomelo.server.admin.ClusterView;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 
 /** Describes a node's part in the two regions: to other nodes, to health checks and as metrics. */
 final class RegionStatus {
@@ -45,7 +49,7 @@ final class RegionStatus {
         || store.getLocalRegion().isPublishedIn(metadata.getTopology());
   }
 
-  RegionReport createReport(RegionVersion knownVersion) {
+  RegionReport createReport(ExchangeRegionsRequest exchange) {
     BootstrapPlan bootstrapPlan = host.getPlan();
     RegionPlan plan = store.getPlan();
     return new RegionReport(
@@ -62,7 +66,18 @@ final class RegionStatus {
                         isPublishedIn(replica.getStateMachine().getMetadata()),
                         position -> position))
             .orElse(null),
-        knownVersion.covers(plan.version()) ? null : plan);
+        exchange.knownVersion().covers(plan.version()) ? null : plan,
+        exchange.clusterId() == null ? findAppliedTopology().orElse(null) : null);
+  }
+
+  private Optional<Topology> findAppliedTopology() {
+    return Stream.concat(
+            host.findBrokerReplica().stream()
+                .map(replica -> replica.getStateMachine().getMetadata()),
+            host.findControllerReplica().stream()
+                .map(replica -> replica.getStateMachine().getMetadata()))
+        .map(ClusterMetadata::getTopology)
+        .max(Comparator.comparingLong(Topology::version));
   }
 
   private ReplicaReport describeBroker(Replica<Broker> replica) {
@@ -97,13 +112,16 @@ final class RegionStatus {
       return -1;
     }
     int groupId = host.getDescriptor().groupId();
-    return plan.getPrimary().listMembers(groupId).isEmpty()
-        ? plan.sharedPrefixes().stream()
-            .filter(prefix -> prefix.groupId() == groupId)
-            .mapToLong(RegionPlan.SharedPrefix::endPosition)
-            .findFirst()
-            .orElse(-1)
-        : role.findEndBeforeTerm(plan.fenceTerm());
+    // Without a prefix, each region may have added a group of its own with this id.
+    return plan.sharedPrefixes().stream()
+        .filter(prefix -> prefix.groupId() == groupId)
+        .mapToLong(
+            prefix ->
+                plan.getPrimary().listMembers(groupId).isEmpty()
+                    ? prefix.endPosition()
+                    : role.findEndBeforeTerm(plan.fenceTerm()))
+        .findFirst()
+        .orElse(-1);
   }
 
   private State getState(Replica<?> replica, LogDescription log, boolean hasMetadata) {

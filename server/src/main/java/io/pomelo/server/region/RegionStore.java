@@ -12,6 +12,7 @@ import io.pomelo.storage.file.ChecksummedFile;
 import io.pomelo.storage.file.FileFormat;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,7 +97,11 @@ public final class RegionStore {
 
   /** Returns false for a node that was removed from its region, or has just replaced another. */
   boolean isListed() {
-    return getLocalRegion().hasAddress(clientAddress);
+    return isListedIn(getLocalRegion());
+  }
+
+  private boolean isListedIn(Region region) {
+    return region.hasAddress(clientAddress);
   }
 
   /** Returns whether the data of the fenced replicas has been delivered, and that is on disk. */
@@ -112,7 +117,12 @@ public final class RegionStore {
 
   /** Merges {@code received} into the plan, and returns whether that has changed it. */
   boolean adoptPlan(RegionPlan received) {
-    if (!tryMergePlan(received)) {
+    return adoptPlan(received, this::isListedIn);
+  }
+
+  /** {@code isOwnRegion} selects the region of a node that has no plan yet. */
+  boolean adoptPlan(RegionPlan received, Predicate<Region> isOwnRegion) {
+    if (!tryMergePlan(received, isOwnRegion)) {
       return false;
     }
     State saved = state;
@@ -123,12 +133,12 @@ public final class RegionStore {
 
   /** As {@link #adoptPlan}, for a node that has no replicas yet. Blocks. */
   void adoptFirstPlan(RegionPlan received) throws IOException {
-    if (tryMergePlan(received)) {
+    if (tryMergePlan(received, this::isListedIn)) {
       file.write(state);
     }
   }
 
-  private boolean tryMergePlan(RegionPlan received) {
+  private boolean tryMergePlan(RegionPlan received, Predicate<Region> isOwnRegion) {
     RegionPlan known = getPlan();
     if (known.version().covers(received.version())) {
       return false;
@@ -137,8 +147,8 @@ public final class RegionStore {
     boolean isSecond = state.isSecond();
     boolean isFenced = state.isFenced();
     if (changeCount == 0) {
-      isSecond = plan.second().hasAddress(clientAddress);
-      if (!isSecond && !plan.first().hasAddress(clientAddress)) {
+      isSecond = isOwnRegion.test(plan.second());
+      if (!isSecond && !isOwnRegion.test(plan.first())) {
         return false;
       }
       isFenced = plan.isStandbyFenced() && isSecond != plan.isSecondPrimary();

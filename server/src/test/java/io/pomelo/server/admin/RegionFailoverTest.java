@@ -41,7 +41,14 @@ class RegionFailoverTest {
       reports.put(
           node.clientAddress(),
           new RegionReport(
-              node, clusterId, plan.version(), /* isFenced= */ true, replica, replica, plan));
+              node,
+              clusterId,
+              plan.version(),
+              /* isFenced= */ true,
+              replica,
+              replica,
+              plan,
+              /* topology= */ null));
     }
 
     RegionFailover failover =

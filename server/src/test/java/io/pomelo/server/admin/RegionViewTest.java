@@ -50,7 +50,8 @@ class RegionViewTest {
               /* isFenced= */ false,
               replica,
               groupId == 0 ? replica : null,
-              plan));
+              plan,
+              /* topology= */ null));
     }
     return new RegionView(NodeConnector.UNSECURED, clusterId, plan, reports);
   }

@@ -164,8 +164,12 @@ public final class SimulatedCluster {
   /** Starts an empty counterpart of each machine. They take the indexes once they are published. */
   public List<Machine> startSecondRegion() {
     firstRegion.addAll(machines);
-    firstRegion.forEach(
-        machine -> secondRegion.add(startReplacement(machine.getConfig().nodeId())));
+    for (Machine original : firstRegion) {
+      Machine machine = createMachine(original.getConfig().nodeId());
+      machine.setMaxFormatVersion(original.getLimits().brokerReplica().maxFormatVersion());
+      secondRegion.add(machine);
+      machine.startProcess();
+    }
     return List.copyOf(secondRegion);
   }
 

@@ -25,7 +25,6 @@ final class RegionOperator {
     scenario =
         RestoreScenarioTest.stopWorkload(
             Scenario.startWithSpareGroups(seed, formatVersion, 1, MAX_GROUP_COUNT - 1));
-    scenario.setFinalizing(false);
     regions = new SecondRegion(scenario);
     sendMessages();
   }
@@ -42,7 +41,9 @@ final class RegionOperator {
     }
     GrowthAdmin growth = new ScriptedClient(scenario).client.newAdminClient().getGrowth();
     scenario.awaitResult(growth.startRebalanceAsync());
-    for (int attempt = 0; !scenario.awaitResult(growth.describeGrowthAsync()).movingGroupIds().isEmpty(); attempt++) {
+    for (int attempt = 0;
+        !scenario.awaitResult(growth.describeGrowthAsync()).movingGroupIds().isEmpty();
+        attempt++) {
       assertThat(attempt).as("the seconds that the rebalance takes").isLessThan(120);
       scenario.runForMs(1000);
     }
@@ -50,6 +51,15 @@ final class RegionOperator {
 
   void switchOver() {
     regions.decideSwitchover();
+    regions.awaitStandby();
+  }
+
+  /** Switches over while {@code machine} is down, and starts it afterward. */
+  void switchOverWithout(Machine machine) {
+    Runnable start = Scenario.stopNode(machine);
+    regions.decideSwitchover();
+    scenario.runForMs(5000);
+    start.run();
     regions.awaitStandby();
   }
 

@@ -2,17 +2,21 @@ package io.pomelo.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.server.config.NodeConfig;
+import io.pomelo.simulation.cluster.Disk;
 import io.pomelo.simulation.cluster.Machine;
+import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes the standby region while some nodes lack the region plan, or have yet to follow it. */
 class RegionPlanScenarioTest {
   private static final long SEED = Long.getLong("scenario.seed", 1);
 
   @Test
-  @ExpectedFailure(bug = "region-add-stops-group-added-after-failover", message = "caught up|serves")
   void groupAddedAfterAFailoverGetsAStandby() {
     RegionOperator operator = new RegionOperator(SEED, FormatVersion.CURRENT);
     operator.replaceLostPrimary();
@@ -25,9 +29,82 @@ class RegionPlanScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "region-add-on-rebuilt-node-swaps-regions", message = "caught up|serves")
-  void rebuiltControllerLeaderAddsAStandby() {
+  void replicaOfAGroupAddedAfterAFailoverFollowsASwitchoverThatItHasMissed() {
+    RegionOperator operator = new RegionOperator(SEED, FormatVersion.CURRENT);
+    operator.replaceLostPrimary();
+    operator.addGroup();
+    operator.regions.addStandby();
+    operator.sendMessages();
+
+    operator.switchOverWithout(
+        SecondRegion.selectGroup(operator.regions.getPrimary(), 1).getFirst());
+
+    operator.checkRegions();
+  }
+
+  /** The old primary's disks stand for a backup: they have other directory ids and voters. */
+  @Test
+  void groupRestoredFromBeforeAFailoverKeepsItsVoters() throws IOException {
+    RegionOperator operator = new RegionOperator(SEED, FormatVersion.CURRENT);
+    operator.addGroup();
+    operator.sendMessages();
+    List<Disk.Image> backup = RestoreScenarioTest.createBackup(operator.scenario);
+    operator.replaceLostPrimary();
+    List<Machine> machines = SecondRegion.selectGroup(operator.regions.getPrimary(), 1);
+    List<Runnable> starts = machines.stream().map(Scenario::stopNode).toList();
+
+    // Each node has the region plan before the next one starts, and so before the election.
+    for (int index = 0; index < machines.size(); index++) {
+      NodeConfig config = machines.get(index).getConfig();
+      Disk disk = machines.get(index).getDisk();
+      disk.restoreImage(backup.get(config.nodeId()), /* isInPlace= */ false);
+      disk.getFileSystem().deleteRecursively(config.getPlanFile());
+      disk.getFileSystem().deleteRecursively(config.dataDirectory().resolve("regions"));
+      starts.get(index).run();
+      operator.scenario.runForMs(100);
+      operator.scenario.cluster.offerPlan(1);
+      operator.scenario.runForMs(2000);
+    }
+
+    operator.checkRegions();
+  }
+
+  /** A node of release 0.4.0 would stop the group. */
+  @Test
+  void groupAddedAfterAFailoverGetsNoPlanBeforeTheUpgradeIsFinalized() {
     RegionOperator operator = new RegionOperator(SEED, FormatVersion.V4);
+    operator.replaceLostPrimary();
+    operator.addGroup();
+
+    assertThat(operator.regions.tryAddStandby().orElseThrow())
+        .contains("group 1", "finalize-upgrade");
+
+    assertThat(SecondRegion.selectGroup(operator.regions.getPrimary(), 1))
+        .allMatch(machine -> operator.regions.fetchReport(machine).plan() == null);
+  }
+
+  @Test
+  void newNodesGetThePlanWithoutAStandby() {
+    RegionOperator operator = new RegionOperator(SEED, FormatVersion.CURRENT);
+    operator.switchOver();
+    operator.removeStandby();
+    Machine rebuilt = operator.regions.getPrimary().getFirst();
+    Machine added = SecondRegion.selectGroup(operator.regions.getPrimary(), 1).getFirst();
+
+    operator.rebuildNode(rebuilt);
+    operator.addGroup();
+    operator.scenario.runForMs(3000);
+
+    assertThat(List.of(rebuilt, added))
+        .map(machine -> operator.regions.fetchReport(machine).version().epoch())
+        .containsOnly(1L);
+  }
+
+  /** At format version 4, no node passes the plan on while there is no standby. */
+  @ParameterizedTest(name = "format version {0}")
+  @ValueSource(ints = {FormatVersion.V4, FormatVersion.CURRENT})
+  void rebuiltControllerLeaderAddsAStandby(int formatVersion) {
+    RegionOperator operator = new RegionOperator(SEED, formatVersion);
     operator.switchOver();
     operator.removeStandby();
     Machine rebuilt = operator.regions.getPrimary().getFirst();
@@ -40,7 +117,6 @@ class RegionPlanScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "region-remove-strands-switching-group", message = "epoch 1 serves")
   void removalIsRefusedUntilEachGroupHasSwitchedOver() {
     RegionOperator operator = new RegionOperator(SEED, FormatVersion.CURRENT);
     operator.addGroup();

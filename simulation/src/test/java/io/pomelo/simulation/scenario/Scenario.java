@@ -93,7 +93,13 @@ final class Scenario {
   }
 
   Scenario(ClusterShape shape) {
-    this(shape, BROKER_OPTIONS, REPLICA_OPTIONS, FormatVersion.CURRENT, SEED, /* spareGroupCount= */ 0);
+    this(
+        shape,
+        BROKER_OPTIONS,
+        REPLICA_OPTIONS,
+        FormatVersion.CURRENT,
+        SEED,
+        /* spareGroupCount= */ 0);
   }
 
   private Scenario(
@@ -137,9 +143,15 @@ final class Scenario {
   }
 
   /** The nodes of {@code spareGroupCount} further groups run, and can be added to the cluster. */
-  static Scenario startWithSpareGroups(long seed, int formatVersion, int groupCount, int spareGroupCount) {
+  static Scenario startWithSpareGroups(
+      long seed, int formatVersion, int groupCount, int spareGroupCount) {
     return new Scenario(
-        ClusterShape.ofGroups(groupCount), BROKER_OPTIONS, REPLICA_OPTIONS, formatVersion, seed, spareGroupCount);
+        ClusterShape.ofGroups(groupCount),
+        BROKER_OPTIONS,
+        REPLICA_OPTIONS,
+        formatVersion,
+        seed,
+        spareGroupCount);
   }
 
   void changeSetting(ClusterSetting setting, String value) {

@@ -43,7 +43,7 @@ final class SecondRegion {
   private static final long CHANGE_TIMEOUT_MS = 15_000;
 
   private final Scenario scenario;
-  private final List<List<Machine>> regions;
+  private List<List<Machine>> regions;
   private final Host host;
   private final EventLoop eventLoop;
   private List<Integer> standbyNodeIds = List.of();
@@ -92,18 +92,24 @@ final class SecondRegion {
     long deadlineMs = scenario.kernel.getWallTimeMs() + CHANGE_TIMEOUT_MS;
     while (true) {
       Machine leader = awaitControllerLeader();
+      long leaderEpoch = fetchReport(leader).version().epoch();
       CompletableFuture<Optional<String>> response = new CompletableFuture<>();
       SingleRequest.sendRequest(
           host,
           eventLoop,
           leader,
           FrameType.CHANGE_REGIONS,
-          new ChangeRegionsRequest(Action.SET_STANDBY, fetchReport(leader).version().epoch(), nodes),
+          new ChangeRegionsRequest(Action.SET_STANDBY, leaderEpoch, nodes),
           _ -> response.complete(Optional.empty()),
           (_, error) -> response.complete(Optional.of(error.message())));
       Optional<String> refusal = scenario.awaitResult(response);
       if (refusal.isEmpty()) {
         standbyNodeIds = nodes.stream().map(NodeDescriptor::nodeId).toList();
+        if (leaderEpoch == 0) {
+          // At format version 4, the epochs start again once every node has been rebuilt.
+          regions = List.of(getPrimary(), getStandby());
+          epoch = 0;
+        }
       }
       if (refusal.isEmpty() || scenario.kernel.getWallTimeMs() >= deadlineMs) {
         return refusal;
@@ -215,7 +221,11 @@ final class SecondRegion {
   void awaitPrimary() {
     scenario.runUntil(
         "the region of epoch " + epoch + " serves",
-        () -> scenario.cluster.getMachines().stream().filter(this::isInTopology).allMatch(getPrimary()::contains) && scenario.cluster.isHealthy());
+        () ->
+            scenario.cluster.getMachines().stream()
+                    .filter(this::isInTopology)
+                    .allMatch(getPrimary()::contains)
+                && scenario.cluster.isHealthy());
   }
 
   private static Optional<Replica<Broker>> findBroker(Machine machine) {
@@ -224,7 +234,10 @@ final class SecondRegion {
 
   /** Repeats the request until some node knows the decision. */
   void decideSwitchover() {
-    repeatRequest(FrameType.CHANGE_REGIONS, new ChangeRegionsRequest(Action.SWITCH_OVER, epoch, List.of()), this::isDecided);
+    repeatRequest(
+        FrameType.CHANGE_REGIONS,
+        new ChangeRegionsRequest(Action.SWITCH_OVER, epoch, List.of()),
+        this::isDecided);
     epoch++;
   }
 
@@ -250,7 +263,10 @@ final class SecondRegion {
         plan.failOverTo(
             isSecond,
             new Region(
-                region.stream().filter(this::isInTopology).map(member -> fetchReport(member).node()).toList(),
+                region.stream()
+                    .filter(this::isInTopology)
+                    .map(member -> fetchReport(member).node())
+                    .toList(),
                 plan.getRegion(isSecond).controllerNodeIds()),
             RestoreGeneration.computeNextValue(
                 plan.failoverTerm(), scenario.kernel.getWallTimeMs()),
