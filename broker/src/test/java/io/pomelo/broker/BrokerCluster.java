@@ -149,14 +149,27 @@ public final class BrokerCluster implements AutoCloseable {
     return getTopic(name);
   }
 
+  /** Splits the queues of a topic at the starts of {@code partCount} equal parts of all hashes. */
+  public TopicMetadata splitEvenly(String name, int partCount) {
+    return splitQueues(
+        name,
+        IntStream.range(1, partCount)
+            .mapToObj(index -> HashRange.ALL.getPartStart(index, partCount))
+            .toArray(Long[]::new));
+  }
+
   /** Publishes a pending move of one queue, in a shard of its own, and returns the move's id. */
   public long beginMove(String name, QueueMetadata queue, int targetGroupId) {
+    return beginMove(name, queue.hashRange(), targetGroupId);
+  }
+
+  /** As the other overload, for the queues of {@code hashes}, which are in one shard. */
+  public long beginMove(String name, HashRange hashes, int targetGroupId) {
+    int shardId = getTopic(name).routeKey(hashes.start() << Integer.SIZE).shardId();
     changeLayout(
         editor ->
             editor.beginMove(
-                editor.detachQueues(name, queue.shardId(), queue.hashRange()),
-                targetGroupId,
-                this::allocateIds));
+                editor.detachQueues(name, shardId, hashes), targetGroupId, this::allocateIds));
     return metadata.getVersion();
   }
 
@@ -183,6 +196,11 @@ public final class BrokerCluster implements AutoCloseable {
         .filter(moved -> moved.index() == queue.index())
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Moves the queues of {@code hashes}, which are in one shard. */
+  public void moveQueues(String name, HashRange hashes, int targetGroupId) {
+    finishMove(beginMove(name, hashes, targetGroupId));
   }
 
   public void changeLayout(UnaryOperator<LayoutEditor> change) {

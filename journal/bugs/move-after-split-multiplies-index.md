@@ -1,0 +1,1 @@
+# move-after-split-multiplies-index

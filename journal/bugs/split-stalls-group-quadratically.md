@@ -1,0 +1,1 @@
+# split-stalls-group-quadratically

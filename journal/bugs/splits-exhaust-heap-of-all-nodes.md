@@ -1,0 +1,1 @@
+# splits-exhaust-heap-of-all-nodes
