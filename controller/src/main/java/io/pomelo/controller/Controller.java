@@ -481,7 +481,7 @@ public final class Controller implements StateMachine, RequestHandler {
     Objects.requireNonNull(driver).addReport(report, watch.knownVersion());
     driver.getRecovery().checkGroupRecoverable(report.groupId());
     if (log.getFormatVersion() >= FormatVersion.V2) {
-      catalog.getBudgets().proposeBudget(report, proposer);
+      catalog.getBudgets().proposeBudget(report, proposer, log.getFormatVersion());
     }
     if (getMetadata().getShards().isEnabled() && report.formatVersion() < FormatVersion.V4) {
       // Its replicas could drop the shards, or be unable to read each other's checkpoints.

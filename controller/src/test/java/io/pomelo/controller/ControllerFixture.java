@@ -65,6 +65,7 @@ final class ControllerFixture {
   MoveReport.Stage sourceStage = MoveReport.Stage.HANDED_OVER;
 
   long groupBudgetBytes = MemoryUse.UNKNOWN_BUDGET;
+  long groupLayoutBytes;
 
   /** Answers the reservations of the groups that report a budget. */
   Consumer<NodeRequestSender.Callback> reservationHandler = _ -> {};
@@ -263,7 +264,8 @@ final class ControllerFixture {
             groupBudgetBytes,
             groupFormatVersion,
             moves,
-            givenUpQueueCount));
+            givenUpQueueCount,
+            groupLayoutBytes));
   }
 
   private static List<NodeMetadata> listNodes(int groupId) {

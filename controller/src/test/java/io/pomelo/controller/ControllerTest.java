@@ -146,7 +146,7 @@ class ControllerTest {
         new SynchronizeGroupRequest(
             new WatchMetadataRequest(CLUSTER_ID, 1, 1000),
             new GroupReport(
-                groupId, 1, List.of(), List.of(), 1L << 30, formatVersion, List.of(), 0)));
+                groupId, 1, List.of(), List.of(), 1L << 30, formatVersion, List.of(), 0, 0)));
   }
 
   @Test

@@ -208,7 +208,8 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
         context.memory().getBudgetBytes(),
         context.log().getFormatVersion(),
         List.of(),
-        queues.getMoves().getGivenUpQueues().getCount());
+        queues.getMoves().getGivenUpQueues().getCount(),
+        queues.computeLayoutBytes());
   }
 
   @Override

@@ -8,9 +8,11 @@ import io.pomelo.protocol.consumer.OffsetEpoch;
 import io.pomelo.protocol.consumer.QueueAncestry;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * What splits and moves mean for the offsets that Remoting clients keep. Only a queue that was
@@ -47,8 +49,17 @@ final class QueueAncestries {
 
   QueueAncestries(Checkpoint checkpoint) {
     ByteBuf section = checkpoint.getSection(SECTION);
+    // Children share their parent's epochs, as they did before the checkpoint.
+    Map<List<OffsetEpoch>, List<OffsetEpoch>> distinctEpochs = new HashMap<>();
     while (section != null && section.isReadable()) {
-      entriesByQueueId.put(section.readInt(), Entry.decode(section));
+      int queueId = section.readInt();
+      Entry entry = Entry.decode(section);
+      entriesByQueueId.put(
+          queueId,
+          new Entry(
+              entry.ancestry(),
+              distinctEpochs.computeIfAbsent(entry.epochs(), Function.identity()),
+              entry.position()));
     }
   }
 

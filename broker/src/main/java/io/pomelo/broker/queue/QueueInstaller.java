@@ -3,6 +3,7 @@ package io.pomelo.broker.queue;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.memory.LayoutUsage;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.MetadataUpdate;
@@ -68,6 +69,25 @@ final class QueueInstaller {
 
   @Nullable TopicMetadata findTopicById(int topicId) {
     return topicsById.get(topicId);
+  }
+
+  LayoutUsage.Topic describeLayouts(int topicId) {
+    TopicMetadata topic = topicsById.get(topicId);
+    if (topic == null) {
+      return LayoutUsage.Topic.EMPTY;
+    }
+    int maxPartCount = 0;
+    int unsplitCount = 0;
+    int remoteCount = 0;
+    for (QueueRange range : topic.listRanges(context.groupId())) {
+      for (int queueId = range.firstQueueId(); queueId < range.getEndQueueId(); queueId++) {
+        QueueLayout layout = indexStore.getLayout(queueId);
+        maxPartCount = Math.max(maxPartCount, layout.parts().size());
+        unsplitCount += layout.filter() == null ? 1 : 0;
+        remoteCount += layout.findRemotePart() == null ? 0 : 1;
+      }
+    }
+    return new LayoutUsage.Topic(maxPartCount, unsplitCount, remoteCount);
   }
 
   /** Makes the queues match {@code next}, which the table already returns as its metadata. */

@@ -13,8 +13,10 @@ import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,10 @@ final class QueueLineages {
     private final HashRange firstRange;
 
     private final long openedPosition;
+
+    /** The member from which it was split; null for the first of its lineage. */
+    private @Nullable Member parent;
+
     private HashRange range;
     private long closedPosition = NOT_CLOSED;
     private @Nullable Redirection redirection;
@@ -78,10 +84,11 @@ final class QueueLineages {
 
     /** Returns the members whose records can belong to this one: itself, and its ancestors. */
     List<Integer> listAncestorIds() {
-      return lineage.members.stream()
-          .filter(member -> member.firstRange.contains(range.start()))
-          .map(member -> member.queueId)
-          .toList();
+      List<Integer> queueIds = new ArrayList<>();
+      for (Member member = this; member != null; member = member.parent) {
+        queueIds.add(member.queueId);
+      }
+      return List.copyOf(queueIds.reversed());
     }
 
     long getRootOpenedPosition() {
@@ -95,8 +102,7 @@ final class QueueLineages {
 
     /** Returns the lineage's topic, or null if none of its keys has a queue in this group. */
     @Nullable TopicMetadata findTopic(QueueTable queues) {
-      for (int index = 0; index < lineage.openMembers.size(); index++) {
-        Member member = lineage.openMembers.get(index);
+      for (Member member : lineage.openMembersByStart.values()) {
         TopicMetadata topic =
             member.redirection == null
                 ? queues.findTopic(member.queueId)
@@ -123,32 +129,24 @@ final class QueueLineages {
     /** In the order of their opening. */
     final List<Member> members = new ArrayList<>();
 
-    /** By hash range. */
-    final List<Member> openMembers = new ArrayList<>();
+    final NavigableMap<Long, Member> openMembersByStart = new TreeMap<>();
 
     @Nullable Member findOpenMember(long routingHash) {
-      int low = 0;
-      int high = openMembers.size();
-      while (low < high) {
-        int middle = (low + high) >>> 1;
-        Member member = openMembers.get(middle);
-        if (member.range.contains(routingHash)) {
-          return member;
-        } else if (member.range.start() > routingHash) {
-          high = middle;
-        } else {
-          low = middle + 1;
-        }
-      }
-      return null;
+      Map.Entry<Long, Member> floor = openMembersByStart.floorEntry(routingHash);
+      return floor != null && floor.getValue().range.contains(routingHash)
+          ? floor.getValue()
+          : null;
     }
 
-    void sortOpenMembers() {
-      openMembers.clear();
-      members.stream()
-          .filter(Member::isOpen)
-          .sorted(Comparator.comparingLong(member -> member.range.start()))
-          .forEach(openMembers::add);
+    void addIfOpen(Member member) {
+      if (member.isOpen()) {
+        openMembersByStart.put(member.range.start(), member);
+      }
+    }
+
+    /** In a group that has skipped versions, a child may have taken the member's start. */
+    void removeOpenMember(Member member) {
+      openMembersByStart.remove(member.range.start(), member);
     }
 
     boolean isClosedBefore(long position) {
@@ -206,13 +204,15 @@ final class QueueLineages {
   void addSplit(QueueSplit split, long parentOpenedPosition, long position) {
     Member parent = getOrAddMember(split.parent(), parentOpenedPosition, position);
     Lineage lineage = parent.lineage;
+    lineage.removeOpenMember(parent);
     parent.range = split.keptRange();
+    lineage.addIfOpen(parent);
     for (QueueMetadata child : split.children()) {
       Member member = new Member(lineage, child.queueId(), child.hashRange(), position);
+      member.parent = parent;
       member.redirection = parent.redirection;
       addMember(member);
     }
-    lineage.sortOpenMembers();
   }
 
   /**
@@ -222,7 +222,6 @@ final class QueueLineages {
       QueueMetadata queue, long openedPosition, long position, Redirection redirection) {
     Member member = getOrAddMember(queue, openedPosition, position);
     member.redirection = redirection;
-    member.lineage.sortOpenMembers();
     hasRedirections = true;
   }
 
@@ -235,7 +234,7 @@ final class QueueLineages {
     return !hasRedirections
         ? List.of()
         : lineages.stream()
-            .flatMap(lineage -> lineage.openMembers.stream())
+            .flatMap(lineage -> lineage.openMembersByStart.values().stream())
             .filter(
                 member ->
                     member.redirection != null
@@ -260,7 +259,7 @@ final class QueueLineages {
     if (member != null) {
       member.closedPosition = position;
       if (member.redirection == null) {
-        member.lineage.openMembers.remove(member);
+        member.lineage.removeOpenMember(member);
       } else {
         member.redirection = member.redirection.toComplete();
       }
@@ -296,20 +295,35 @@ final class QueueLineages {
 
   private Lineage decodeLineage(ByteBuf source) {
     Lineage lineage = new Lineage();
+    NavigableMap<Long, Member> membersByFirstStart = new TreeMap<>();
     for (int count = Wire.readCount(source); count > 0; count--) {
       Member member =
           new Member(lineage, source.readInt(), HashRange.decode(source), source.readLong());
-      member.range = HashRange.decode(source);
+      HashRange range = HashRange.decode(source);
+      member.range = range.equals(member.firstRange) ? member.firstRange : range;
       member.closedPosition = source.readLong();
       member.redirection = source.readBoolean() ? Redirection.decode(source) : null;
+      member.parent = findParent(membersByFirstStart, member.firstRange.start());
+      membersByFirstStart.put(member.firstRange.start(), member);
       addMember(member);
     }
-    lineage.sortOpenMembers();
     return lineage;
+  }
+
+  /** Returns the newest member whose first range has {@code routingHash}. Those ranges nest. */
+  private static @Nullable Member findParent(
+      NavigableMap<Long, Member> membersByFirstStart, long routingHash) {
+    Map.Entry<Long, Member> floor = membersByFirstStart.floorEntry(routingHash);
+    Member member = floor == null ? null : floor.getValue();
+    while (member != null && !member.firstRange.contains(routingHash)) {
+      member = member.parent;
+    }
+    return member;
   }
 
   private void addMember(Member member) {
     member.lineage.members.add(member);
+    member.lineage.addIfOpen(member);
     indexMember(member);
   }
 

@@ -14,6 +14,7 @@ import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.memory.LayoutUsage;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
@@ -44,9 +45,6 @@ public final class QueueTable implements BrokerComponent {
   public static final int NO_QUEUE = -1;
 
   private static final String SECTION = "queues";
-
-  /** The accounted heap of a member of a lineage, a layout, a part of one, or a given-up queue. */
-  private static final int LAYOUT_ELEMENT_BYTES = 160;
 
   // Discarding searches a queue's tail, which misses the processor's cache about ten times. Near
   // the disk budget, all queues expire several times a second, so one pass is spread over 5 s.
@@ -656,12 +654,22 @@ public final class QueueTable implements BrokerComponent {
     accountedLayoutBytes = computeLayoutBytes();
   }
 
-  private long computeLayoutBytes() {
-    return LAYOUT_ELEMENT_BYTES
-        * (indexStore.countLayoutElements()
+  /** See {@link LayoutUsage#usedBytes}. */
+  public long computeLayoutBytes() {
+    long partCount = indexStore.countLayoutParts();
+    return LayoutUsage.computeBytes(
+        indexStore.countLayoutElements()
+            - partCount
             + lineages.getMemberCount()
             + ancestries.getCount()
-            + moves.getGivenUpQueues().getCount());
+            + moves.getGivenUpQueues().getCount(),
+        partCount);
+  }
+
+  /** Visits each queue of {@code topicIds}. */
+  public LayoutUsage describeLayouts(List<Integer> topicIds) {
+    return new LayoutUsage(
+        computeLayoutBytes(), topicIds.stream().map(installer::describeLayouts).toList());
   }
 
   private void trimTimeline() {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.BrokerCluster;
 import io.pomelo.broker.TestMessage;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.MethodCalls;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.HashRange;
@@ -20,19 +19,16 @@ class LayoutCostTest {
   private static final String TOPIC = "orders";
 
   @Test
-  @ExpectedFailure(bug = "split-stalls-group-quadratically", message = "calls for four times")
   void doublingVisitsEachRangeAConstantNumberOfTimes() {
     assertLinear(queueCount -> countDoublingCalls(QueueRange.class, queueCount));
   }
 
   @Test
-  @ExpectedFailure(bug = "split-stalls-group-quadratically", message = "calls for four times")
   void doublingVisitsEachMemberOfALineageAConstantNumberOfTimes() {
     assertLinear(queueCount -> countDoublingCalls(QueueLineages.Member.class, queueCount));
   }
 
   @Test
-  @ExpectedFailure(bug = "split-stalls-group-quadratically", message = "calls for four times")
   void moveAndReleaseVisitEachRangeAConstantNumberOfTimes() {
     assertLinear(
         queueCount -> {

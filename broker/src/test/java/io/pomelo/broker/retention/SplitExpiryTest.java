@@ -26,7 +26,7 @@ class SplitExpiryTest {
   private final TopicMetadata orders = brokers.createTopic("orders", TopicConfig.DEFAULT);
 
   @Test
-  @ExpectedFailure(bug = "split-stops-early-expiry", message = "filtered entries")
+  @ExpectedFailure(bug = "split-stops-early-expiry", message = "disk-budget allows")
   void earlyExpiryDoesNotReadTheParentsIndexForEachChild() {
     sendMessages("x".repeat(300));
     splitTopic();

@@ -150,14 +150,11 @@ final class SubscriptionCatalog {
 
   private static void checkMemory(
       ClusterMetadata metadata, SubscriptionTable table, GroupBudgets budgets) {
-    long rangeCount =
-        metadata
-            .streamTopics()
-            .mapToLong(topic -> (long) topic.queueRanges().size() + topic.sealedRanges().size())
-            .sum();
     budgets.checkMetadataBytes(
         metadata.getGroups(),
-        MemoryUse.computeMetadataBytes(metadata.getTopicCount(), rangeCount)
-            + table.getMemoryBytes());
+        MemoryUse.computeMetadataBytes(metadata)
+            - metadata.getSubscriptions().getMemoryBytes()
+            + table.getMemoryBytes(),
+        /* countsLayouts= */ true);
   }
 }

@@ -2,14 +2,17 @@ package io.pomelo.controller.operation;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.controller.metadata.MetadataCatalog;
+import io.pomelo.controller.placement.GroupBudgets;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.memory.LayoutUsage;
 import io.pomelo.protocol.memory.QueueReservation;
 import io.pomelo.protocol.memory.ReserveQueuesRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.ShardMove;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
@@ -25,14 +28,17 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reserves the subscriptions' memory for the queues that a change adds to each broker group. The
- * source of a move answers first, since its subscriptions move with the queues.
+ * Reserves the subscriptions' memory for the queues that a change adds to each broker group, and
+ * asks for their layouts. The source of a move answers first, since its subscriptions move with the
+ * queues.
  */
 final class ReservationRound {
   private static final int NO_SOURCE = -1;
 
   private final long baseVersion;
   private final ClusterMetadata next;
+  private final GroupBudgets budgets;
+  private final LayoutAdmission admission;
   private final Set<Integer> remotingTopicIds = new HashSet<>();
   private final Map<Integer, Map<Integer, Integer>> queueCountsByGroupAndTopic = new TreeMap<>();
   private final Map<Integer, LeaderCall> callsByGroupId = new TreeMap<>();
@@ -44,15 +50,17 @@ final class ReservationRound {
     ClusterMetadata metadata = catalog.getMetadata();
     baseVersion = metadata.getVersion();
     this.next = next;
+    budgets = catalog.getBudgets();
+    admission = new LayoutAdmission(metadata, next);
     for (TopicMetadata topic : next.listTopicsChangedAfter(baseVersion)) {
       topic.queueRanges().stream()
           .filter(range -> range.openedVersion() > baseVersion)
-          .forEach(range -> addQueues(range.groupId(), topic.topicId(), range.queueCount()));
+          .forEach(range -> addChildren(topic.topicId(), range));
       if (!topic.sealedRanges().isEmpty()) {
         int endIndex = metadata.getTopic(topic.name()).getEndIndex();
         topic.sealedRanges().stream()
             .filter(range -> range.firstIndex() >= endIndex)
-            .forEach(range -> addQueues(range.groupId(), topic.topicId(), range.queueCount()));
+            .forEach(range -> addChildren(topic.topicId(), range));
       }
     }
     ShardMove move = next.getShards().findMove(baseVersion + 1);
@@ -69,7 +77,7 @@ final class ReservationRound {
                       move.targetGroupId(), mapping.topicId(), mapping.sourceRange().queueCount()));
     }
     for (int groupId : queueCountsByGroupAndTopic.keySet()) {
-      if (catalog.getBudgets().hasBudget(groupId)) {
+      if (budgets.hasBudget(groupId)) {
         callsByGroupId.put(
             groupId,
             new LeaderCall(
@@ -95,7 +103,15 @@ final class ReservationRound {
         .toList();
   }
 
+  /** Returns that of a group, or once all have answered, that of {@link LayoutAdmission}. */
   @Nullable PomeloException getRefusal() {
+    if (listAwaitedGroupIds().isEmpty()) {
+      try {
+        admission.checkGroups(budgets);
+      } catch (PomeloException refusal) {
+        return refusal;
+      }
+    }
     return callsByGroupId.values().stream()
         .flatMap(call -> Stream.ofNullable(call.getRefusal()))
         .findFirst()
@@ -134,6 +150,11 @@ final class ReservationRound {
             .toList());
   }
 
+  private void addChildren(int topicId, QueueRange range) {
+    addQueues(range.groupId(), topicId, range.queueCount());
+    admission.addChildren(range.groupId(), topicId, range.queueCount());
+  }
+
   private void addQueues(int groupId, int topicId, int queueCount) {
     getQueueCounts(groupId).merge(topicId, queueCount, Integer::sum);
   }
@@ -162,6 +183,7 @@ final class ReservationRound {
     if (body.isReadable()) {
       remotingTopicIds.addAll(Wire.readList(body, Wire::readVarInt));
     }
+    admission.addUsage(groupId, getQueueCounts(groupId).keySet(), LayoutUsage.decodeOptional(body));
     if (groupId == sourceGroupId) {
       getQueueCounts(groupId)
           .keySet()

@@ -180,7 +180,8 @@ public final class QueueIdAllocator implements Encodable {
                       .mapToLong(topic -> topic.queueRanges().size() + topic.sealedRanges().size())
                       .sum()
                   + streamReservedRanges(next).count());
-      commitIds();
+      // The gate has admitted a split or move by its layouts, and an abandonment must not fail.
+      commitIds(/* countsLayouts= */ false);
       lastCommitted = null;
     }
 
@@ -190,6 +191,10 @@ public final class QueueIdAllocator implements Encodable {
 
     /** Marks the allocated ids as used, or throws LIMIT_EXCEEDED. */
     void commitIds() {
+      commitIds(/* countsLayouts= */ true);
+    }
+
+    private void commitIds(boolean countsLayouts) {
       Limits.checkLimit(
           "count of open and sealed queue ranges in all topics",
           rangeCount,
@@ -212,7 +217,8 @@ public final class QueueIdAllocator implements Encodable {
       budgets.checkMetadataBytes(
           metadata.getGroups(),
           MemoryUse.computeMetadataBytes(metadata.getTopicCount() + 1L, rangeCount)
-              + metadata.getSubscriptions().getMemoryBytes());
+              + metadata.getSubscriptions().getMemoryBytes(),
+          countsLayouts);
       rowsByGroup.clear();
       nextQueueIdsByGroup.putAll(nextQueueIds);
       lastCommitted =

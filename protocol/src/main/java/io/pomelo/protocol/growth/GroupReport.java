@@ -9,7 +9,7 @@ import io.pomelo.protocol.move.MoveReport;
 import java.util.List;
 
 /**
- * What a group's leader tells the controller. Except for {@code waits} and the budget, it states
+ * What a group's leader tells the controller. Except for {@code waits} and the memory, it states
  * committed facts that stay true, so a late report of a deposed leader is harmless.
  *
  * @param inheritedVersion the group has the subscriptions of all topics that it received up to this
@@ -20,6 +20,7 @@ import java.util.List;
  *     generation}
  * @param formatVersion that of the group's log; 1 from a release before 0.4.0
  * @param givenUpQueueCount the queues that have moved away, and whose history the group still holds
+ * @param layoutBytes see {@link io.pomelo.protocol.memory.LayoutUsage}; 0 from release 0.4.0
  */
 public record GroupReport(
     int groupId,
@@ -29,7 +30,8 @@ public record GroupReport(
     long memoryBudgetBytes,
     int formatVersion,
     List<MoveReport> moves,
-    int givenUpQueueCount)
+    int givenUpQueueCount,
+    long layoutBytes)
     implements Encodable {
   public static final int MAX_FINISHED_RANGES = 4096;
   public static final int MAX_WAITS = 32;
@@ -44,7 +46,8 @@ public record GroupReport(
         source.isReadable() ? source.readLong() : MemoryUse.UNKNOWN_BUDGET,
         FormatVersion.readOptional(source),
         source.isReadable() ? Wire.readList(source, MAX_MOVES, MoveReport::decode) : List.of(),
-        source.isReadable() ? Wire.readVarInt(source) : 0);
+        source.isReadable() ? Wire.readVarInt(source) : 0,
+        source.isReadable() ? Wire.readVarLong(source) : 0);
   }
 
   public GroupReport withMoves(List<MoveReport> newMoves) {
@@ -56,7 +59,8 @@ public record GroupReport(
         memoryBudgetBytes,
         formatVersion,
         newMoves,
-        givenUpQueueCount);
+        givenUpQueueCount,
+        layoutBytes);
   }
 
   /** Returns a report that delays the group's removal as a given-up queue does. */
@@ -69,7 +73,8 @@ public record GroupReport(
         memoryBudgetBytes,
         formatVersion,
         moves,
-        Math.max(1, givenUpQueueCount));
+        Math.max(1, givenUpQueueCount),
+        layoutBytes);
   }
 
   @Override
@@ -79,5 +84,6 @@ public record GroupReport(
     Wire.writeList(target, waits);
     Wire.writeList(target.writeLong(memoryBudgetBytes).writeByte(formatVersion), moves);
     Wire.writeVarInt(target, givenUpQueueCount);
+    Wire.writeVarLong(target, layoutBytes);
   }
 }

@@ -2,6 +2,7 @@ package io.pomelo.protocol.memory;
 
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import java.util.Locale;
 
 /**
@@ -11,7 +12,7 @@ import java.util.Locale;
 public enum MemoryUse {
   METADATA(
       16,
-      "with their subscriptions, the cluster's topics and queue ranges",
+      "with their subscriptions, splits and moves, the cluster's topics and queue ranges",
       "delete topics or consumer groups"),
   QUEUES(8, "the open and sealed queues", "delete topics"),
   SUBSCRIPTIONS(8, "the subscriptions", "delete consumer groups or topics"),
@@ -45,6 +46,17 @@ public enum MemoryUse {
   /** Returns the {@link #METADATA} bytes of these counts. */
   public static long computeMetadataBytes(long topicCount, long rangeCount) {
     return topicCount * TOPIC_BYTES + rangeCount * QUEUE_RANGE_BYTES;
+  }
+
+  /** Returns the {@link #METADATA} bytes of the topics, ranges and subscriptions. */
+  public static long computeMetadataBytes(ClusterMetadata metadata) {
+    return computeMetadataBytes(
+            metadata.getTopicCount(),
+            metadata
+                .streamTopics()
+                .mapToLong(topic -> (long) topic.queueRanges().size() + topic.sealedRanges().size())
+                .sum())
+        + metadata.getSubscriptions().getMemoryBytes();
   }
 
   public String getLabel() {

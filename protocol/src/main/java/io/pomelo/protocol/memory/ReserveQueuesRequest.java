@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * RESERVE_QUEUES: the controller replaces the reservations of some topics, all or none, before it
  * splits or moves their queues. The response lists each topic's subscription count in the group,
- * and then the ids of the topics that have Remoting consumers.
+ * the ids of the topics that have Remoting consumers, and the group's {@link LayoutUsage}.
  */
 public record ReserveQueuesRequest(List<QueueReservation> reservations) implements Encodable {
   private static final int MAX_RESERVATIONS = 1 << 16;

@@ -38,8 +38,8 @@ public record TopicMetadata(
     UsedNumbers retiredNumbers)
     implements Encodable {
   public TopicMetadata {
-    queueRanges = List.copyOf(queueRanges);
-    sealedRanges = List.copyOf(sealedRanges);
+    queueRanges = IndexedRanges.copyOf(queueRanges);
+    sealedRanges = IndexedRanges.copyOf(sealedRanges);
     long coveredEnd = 0;
     for (QueueRange range : queueRanges) {
       coveredEnd = range.hashRange().start() == coveredEnd ? range.hashRange().end() : -1;
@@ -219,21 +219,15 @@ public record TopicMetadata(
 
   /** Returns a new list of the open queues that own any of {@code hashes}, by index. */
   public List<QueueMetadata> listOpenQueues(HashRange hashes) {
-    return expandRanges(queueRanges, hashes);
+    return expandRanges(
+        queueRanges.subList(findRangeIndex(hashes.start()), findRangeIndex(hashes.end() - 1) + 1),
+        hashes);
   }
 
   /** Returns the open or sealed queue with these ids, or null if it is not one of this topic. */
   public @Nullable QueueMetadata findQueue(int groupId, int queueId) {
-    for (List<QueueRange> ranges : List.of(queueRanges, sealedRanges)) {
-      for (QueueRange range : ranges) {
-        if (range.groupId() == groupId
-            && range.firstQueueId() <= queueId
-            && queueId < range.getEndQueueId()) {
-          return range.getQueue(queueId - range.firstQueueId());
-        }
-      }
-    }
-    return null;
+    QueueMetadata queue = IndexedRanges.findQueue(queueRanges, groupId, queueId);
+    return queue != null ? queue : IndexedRanges.findQueue(sealedRanges, groupId, queueId);
   }
 
   /** Returns the sealed queues that can hold earlier messages of the keys of {@code queue}. */

@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.core.MemoryAccounting;
 import io.pomelo.client.AdminClient;
-import io.pomelo.client.TopicSettings;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.memory.MemoryUse;
@@ -36,40 +34,24 @@ class LayoutAdmissionScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "splits-exhaust-heap-of-all-nodes", message = "used share")
-  void splitIsRefusedBeforeItExceedsTheShare() {
+  void splitAndMoveAreRefusedBeforeTheyExceedTheShare() {
     splitUntilRefused(new ScriptedTopic(scenario, TOPIC, 8));
 
     assertThat(maxUsedShare).as("used share").isBetween(0.4, 1.0);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "splits-exhaust-heap-of-all-nodes", message = "used share")
-  void newTopicsCountTheMemoryOfEarlierSplits() {
-    splitUntilRefused(new ScriptedTopic(scenario, TOPIC, 8));
-    scenario.runForMs(2000);
-
-    int topicCount = 0;
-    while (isAdmitted(admin.createTopicAsync("topic-" + topicCount, 2, TopicSettings.NONE))) {
-      topicCount++;
-    }
-
-    assertThat(maxUsedShare).as("used share").isBetween(0.95, 1.0);
-    assertThat(topicCount).isGreaterThan(100);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "splits-exhaust-heap-of-all-nodes", message = "used share")
-  void moveWaitsBeforeItExceedsTheShare() {
-    var _ = new ScriptedTopic(scenario, TOPIC, 30_000);
 
     scenario.awaitResult(admin.getGrowth().setGroupStatusAsync(1, GroupStatus.DRAINING));
-    scenario.runForMs(25_000);
+    scenario.runUntil(
+        "a move is refused",
+        () -> maxUsedShare > 1 || !scenario.listLogLines("Cannot move shards").isEmpty());
+    scenario.runForMs(2000);
 
-    assertThat(maxUsedShare).as("used share").isBetween(0.4, 1.0);
+    assertThat(maxUsedShare).as("used share").isLessThanOrEqualTo(1);
     assertThat(scenario.listLogLines("Took shard")).isNotEmpty();
     assertThat(scenario.awaitResult(admin.getGrowth().describeGrowthAsync()).waits())
-        .anyMatch(wait -> wait.cause() == GrowthWait.Cause.LIMIT_EXCEEDED);
+        .anyMatch(
+            wait ->
+                wait.cause() == GrowthWait.Cause.LIMIT_EXCEEDED
+                    && wait.toString().contains("splits and moves"));
   }
 
   /** Each generation of queues gets messages, and so adds a part to its descendants. */

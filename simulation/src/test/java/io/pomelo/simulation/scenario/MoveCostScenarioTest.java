@@ -7,6 +7,7 @@ import io.pomelo.client.AdminClient;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.SendResult;
 import io.pomelo.client.consumer.queue.OwnedQueue;
+import io.pomelo.protocol.MethodCalls;
 import io.pomelo.protocol.consumer.AssignmentId;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.TimedJoinRequest;
@@ -17,8 +18,6 @@ import io.pomelo.protocol.move.ReadShardRequest;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.ReplicaGroup;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,10 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import jdk.jfr.Recording;
-import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The work of a move, as counts that do not depend on the machine. */
 class MoveCostScenarioTest {
@@ -67,10 +63,8 @@ class MoveCostScenarioTest {
     }
   }
 
-  @TempDir private Path directory;
-
   @Test
-  void consumerVisitsOnlyTheQueuesOfAChangedTopic() throws IOException {
+  void consumerVisitsOnlyTheQueuesOfAChangedTopic() {
     long callCount = countCalls(OwnedQueue.class, new SubscribedCluster(20, 16));
 
     assertThat(countCalls(OwnedQueue.class, new SubscribedCluster(80, 16)))
@@ -79,7 +73,7 @@ class MoveCostScenarioTest {
 
   /** The target lacks the subscriptions of a topic with one queue. */
   @Test
-  void targetDoesNotSumAllReservationsForEachSubscription() throws IOException {
+  void targetDoesNotSumAllReservationsForEachSubscription() {
     long callCount = countCalls(QueueReservations.class, new SubscribedCluster(40, 1));
 
     assertThat(countCalls(QueueReservations.class, new SubscribedCluster(160, 1)))
@@ -186,20 +180,7 @@ class MoveCostScenarioTest {
   }
 
   /** Returns how often the move of a shard calls any method of {@code type}. */
-  private long countCalls(Class<?> type, SubscribedCluster cluster) throws IOException {
-    Path file = directory.resolve(cluster.queueCount + ".jfr");
-    try (Recording recording = new Recording()) {
-      recording
-          .enable("jdk.MethodTiming")
-          .with("period", "endChunk")
-          .with("filter", type.getName());
-      recording.start();
-      cluster.emptyGroup();
-      recording.stop();
-      recording.dump(file);
-    }
-    return RecordingFile.readAllEvents(file).stream()
-        .mapToLong(event -> event.getLong("invocations"))
-        .sum();
+  private static long countCalls(Class<?> type, SubscribedCluster cluster) {
+    return MethodCalls.countCalls(type, cluster::emptyGroup);
   }
 }

@@ -16,8 +16,10 @@ import io.pomelo.protocol.metadata.HashRange;
 public record KeyFilter(HashRange range, HashRange firstRange, long openedOffset)
     implements Encodable {
   static KeyFilter decode(ByteBuf source) {
+    HashRange range = HashRange.decode(source);
+    HashRange firstRange = HashRange.decode(source);
     return new KeyFilter(
-        HashRange.decode(source), HashRange.decode(source), Wire.readVarLong(source));
+        range, firstRange.equals(range) ? range : firstRange, Wire.readVarLong(source));
   }
 
   boolean matchesEntry(long offset, long keyHash) {

@@ -6,11 +6,13 @@ import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 
@@ -52,14 +54,23 @@ final class LayoutTable {
 
   private final Int2ObjectHashMap<QueueLayout> layoutsByQueueId = new Int2ObjectHashMap<>();
   private final NavigableSet<Integer> remoteQueueIds = new TreeSet<>();
-  private long elementCount;
+  private long partCount;
 
   LayoutTable(Checkpoint checkpoint) {
     ByteBuf section = checkpoint.getSection(SECTION);
+    // Siblings share the objects of their parts, as they did before the checkpoint.
+    Map<IndexPart, IndexPart> distinctParts = new HashMap<>();
     for (int count = section == null ? 0 : Wire.readCount(section);
         section != null && count > 0;
         count--) {
-      putLayout(section.readInt(), QueueLayout.decode(section));
+      int queueId = section.readInt();
+      QueueLayout layout = QueueLayout.decode(section);
+      putLayout(
+          queueId,
+          layout.withParts(
+              layout.parts().stream()
+                  .map(part -> distinctParts.computeIfAbsent(part, Function.identity()))
+                  .toList()));
     }
   }
 
@@ -75,7 +86,7 @@ final class LayoutTable {
   void putLayout(int queueId, QueueLayout layout) {
     removeLayout(queueId);
     layoutsByQueueId.put(queueId, layout);
-    elementCount += 1 + layout.parts().size();
+    partCount += layout.parts().size();
     for (IndexPart part : layout.parts()) {
       if (part instanceof IndexPart.Local local) {
         getRowIndex(local).addReader(local.row(), queueId);
@@ -93,7 +104,7 @@ final class LayoutTable {
     if (layoutsByQueueId.size() < layoutsByQueueId.capacity() / MAX_CAPACITY_FACTOR) {
       layoutsByQueueId.compact();
     }
-    elementCount -= 1 + layout.parts().size();
+    partCount -= layout.parts().size();
     remoteQueueIds.remove(queueId);
     for (IndexPart part : layout.parts()) {
       if (part instanceof IndexPart.Local local) {
@@ -104,7 +115,11 @@ final class LayoutTable {
 
   /** Returns the count of layouts and parts. */
   long getElementCount() {
-    return elementCount;
+    return layoutsByQueueId.size() + partCount;
+  }
+
+  long getPartCount() {
+    return partCount;
   }
 
   NavigableSet<Integer> getRemoteQueueIds() {

@@ -131,6 +131,10 @@ public final class QueueIndexStore {
     return layouts.getElementCount();
   }
 
+  public long countLayoutParts() {
+    return layouts.getPartCount();
+  }
+
   /** See {@link IndexEditor#openQueue}. */
   public void openQueue(int queueId) {
     editor.openQueue(queueId, 0);

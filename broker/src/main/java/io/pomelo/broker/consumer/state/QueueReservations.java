@@ -188,6 +188,9 @@ public final class QueueReservations {
           target -> {
             Wire.writeList(target, counts, Wire::writeVarInt);
             Wire.writeList(target, remotingTopicIds, Wire::writeVarInt);
+            queueTable
+                .describeLayouts(requested.stream().map(QueueReservation::topicId).toList())
+                .encode(target);
           });
       return true;
     }
