@@ -15,8 +15,6 @@ import io.pomelo.server.layout.ClusterShape;
 import io.pomelo.simulation.cluster.ClusterObserver;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.ReplicaGroup;
-import io.pomelo.simulation.cluster.SingleRequest;
-import io.pomelo.simulation.kernel.EventLoop;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -330,17 +328,9 @@ class AutomaticReplacementScenarioTest {
   }
 
   private ErrorCode sendUnidentifiedRequest(Machine machine) {
-    ScriptedClient client = new ScriptedClient(scenario);
-    CompletableFuture<ErrorCode> outcome = new CompletableFuture<>();
-    SingleRequest.sendRequest(
-        client.machine.getHost(),
-        new EventLoop(client.process.getProcess(), () -> {}),
-        machine,
-        FrameType.READ_CLOCK,
-        Encodable.EMPTY,
-        _ -> outcome.complete(ErrorCode.NONE),
-        (errorCode, _) -> outcome.complete(errorCode));
-    return scenario.awaitResult(outcome);
+    return scenario.awaitResult(
+        new ScriptedClient(scenario)
+            .sendSingleRequest(machine, FrameType.READ_CLOCK, Encodable.EMPTY));
   }
 
   @Test

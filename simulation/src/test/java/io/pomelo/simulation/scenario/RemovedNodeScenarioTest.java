@@ -10,8 +10,6 @@ import io.pomelo.protocol.metadata.GetMetadataRequest;
 import io.pomelo.server.layout.ClusterShape;
 import io.pomelo.simulation.cluster.ClusterOperator;
 import io.pomelo.simulation.cluster.Machine;
-import io.pomelo.simulation.cluster.SingleRequest;
-import io.pomelo.simulation.kernel.EventLoop;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import java.util.ArrayList;
 import java.util.List;
@@ -148,17 +146,9 @@ class RemovedNodeScenarioTest {
   }
 
   private ErrorCode requestMetadata(Machine machine) {
-    ScriptedClient client = new ScriptedClient(scenario);
-    CompletableFuture<ErrorCode> outcome = new CompletableFuture<>();
-    SingleRequest.sendRequest(
-        client.machine.getHost(),
-        new EventLoop(client.process.getProcess(), () -> {}),
-        machine,
-        FrameType.GET_METADATA,
-        new GetMetadataRequest(0),
-        _ -> outcome.complete(ErrorCode.NONE),
-        (errorCode, _) -> outcome.complete(errorCode));
-    return scenario.awaitResult(outcome);
+    return scenario.awaitResult(
+        new ScriptedClient(scenario)
+            .sendSingleRequest(machine, FrameType.GET_METADATA, new GetMetadataRequest(0)));
   }
 
   private Machine getMachine(int nodeId) {

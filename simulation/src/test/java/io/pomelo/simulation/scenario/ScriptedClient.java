@@ -5,6 +5,12 @@ import io.pomelo.client.Producer;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.TransactionChecker;
 import io.pomelo.client.TransactionProducer;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.cluster.SingleRequest;
+import io.pomelo.simulation.kernel.EventLoop;
 import io.pomelo.simulation.workload.ClientMachine;
 import io.pomelo.simulation.workload.SimulatedClient;
 import java.time.Duration;
@@ -30,6 +36,20 @@ final class ScriptedClient {
     process = scenario.awaitResult(started);
     client = process.getClient();
     producer = client.newProducer(PRODUCER_OPTIONS);
+  }
+
+  /** Sends one request on a new connection, which names no group, and reports its error code. */
+  CompletableFuture<ErrorCode> sendSingleRequest(Machine target, FrameType type, Encodable body) {
+    CompletableFuture<ErrorCode> outcome = new CompletableFuture<>();
+    SingleRequest.sendRequest(
+        machine.getHost(),
+        new EventLoop(process.getProcess(), () -> {}),
+        target,
+        type,
+        body,
+        _ -> outcome.complete(ErrorCode.NONE),
+        (errorCode, _) -> outcome.complete(errorCode));
+    return outcome;
   }
 
   TransactionProducer newTransactionProducer(TransactionChecker checker) {
