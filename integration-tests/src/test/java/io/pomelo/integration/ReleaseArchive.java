@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.node.ClusterIds;
 import io.pomelo.server.admin.ClusterHealth;
 import io.pomelo.server.admin.ClusterView;
 import io.pomelo.server.admin.NodeConnector;
@@ -37,13 +38,17 @@ final class ReleaseArchive {
             .memoryBudget(256L << 20)
             .diskBudget(256L << 20)
             .build();
+    extractFiles(name, directory);
+    return cluster;
+  }
+
+  static void extractFiles(String name, Path directory) throws IOException, InterruptedException {
     String archive = DIRECTORY.resolve(name + ".tar.gz").toString();
     Process tar =
         new ProcessBuilder("tar", "--no-same-owner", "-xzf", archive, "-C", directory.toString())
             .inheritIO()
             .start();
     assertThat(tar.waitFor()).isZero();
-    return cluster;
   }
 
   /**
@@ -56,10 +61,13 @@ final class ReleaseArchive {
     assertThat(ClusterHealth.evaluateView(fetchView(cluster)).warnings())
         .extracting(ClusterHealth.Warning::warning)
         .contains("upgrade_not_finalized");
-    assertThatThrownBy(() -> cluster.addSpares(1, null)).hasMessageContaining("finalize-upgrade");
-    assertThat(cluster.getConfigs())
-        .as("a spare's configuration would prevent a rollback")
-        .noneMatch(NodeConfig::isSpare);
+    if (ClusterIds.getInitialFormatVersion(fetchView(cluster).plan().clusterId())
+        < FormatVersion.V4) {
+      assertThatThrownBy(() -> cluster.addSpares(1, null)).hasMessageContaining("finalize-upgrade");
+      assertThat(cluster.getConfigs())
+          .as("a spare's configuration would prevent a rollback")
+          .noneMatch(NodeConfig::isSpare);
+    }
     finalizeUpgrade(cluster).awaitGroups(TIMEOUT);
     assertThat(cluster.getNodeStates())
         .extracting(NodeState::formatVersion)
@@ -83,8 +91,9 @@ final class ReleaseArchive {
   }
 
   static void verifyDirectories(LocalCluster cluster) throws IOException {
-    for (NodeConfig config : cluster.getConfigs()) {
-      assertThat(StorageVerifier.verifyDirectory(config.dataDirectory()).findings()).isEmpty();
+    for (int nodeId : cluster.listNodeIds()) {
+      assertThat(StorageVerifier.verifyDirectory(cluster.getDataDirectory(nodeId)).findings())
+          .isEmpty();
     }
   }
 }

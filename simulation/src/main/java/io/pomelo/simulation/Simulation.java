@@ -131,11 +131,10 @@ public final class Simulation {
       if (Math.floorMod(seed + 1, OBJECT_STORE_PERIOD) == 0) {
         simulation.cluster.addObjectStore().scheduleFaults(FAULT_PHASE_NANOS);
       }
-      if (isUpgrade) {
-        simulation.scheduleUpgrade(hasGrowth);
-      }
+      int initialVersion =
+          isUpgrade ? simulation.scheduleUpgrade(hasGrowth) : FormatVersion.CURRENT;
       simulation.startCluster();
-      if (isUpgrade && hasGrowth) {
+      if (initialVersion == FormatVersion.V3 && hasGrowth) {
         simulation.sealedTopic =
             new SealedWorkload(kernel, simulation.cluster, simulation.workload);
       }
@@ -263,8 +262,9 @@ public final class Simulation {
 
   /**
    * Nodes begin at a released format version, and support the current one after a later restart.
+   * Returns the released version.
    */
-  private void scheduleUpgrade(boolean hasGrowth) {
+  private int scheduleUpgrade(boolean hasGrowth) {
     List<Machine> machines = cluster.getMachines();
     int releasedVersion =
         kernel.getRandom().nextInt(FormatVersion.MIN_SERVING, FormatVersion.CURRENT);
@@ -287,6 +287,7 @@ public final class Simulation {
             kernel.getTrace().countEvent(RecoveryPath.UPGRADED_DURING_FAULTS);
           }
         });
+    return releasedVersion;
   }
 
   public void startStockClients(StockSettings settings, BooleanSupplier isSending) {
