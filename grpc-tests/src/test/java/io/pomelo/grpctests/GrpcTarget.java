@@ -55,8 +55,10 @@ public final class GrpcTarget implements AutoCloseable {
         .budgets(new Settings().set(Setting.ROCKETMQ_DRAIN_TIME, "1s"));
   }
 
+  /** Omits the spares, whose RocketMQ ports are closed. */
   public static String listAddresses(LocalCluster cluster) {
     return cluster.getConfigs().stream()
+        .filter(config -> !config.isSpare())
         .map(config -> config.rocketMqAddress().toString())
         .collect(Collectors.joining(","));
   }
