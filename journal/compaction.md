@@ -91,4 +91,4 @@ The first run still missed its limits in two of 18 windows, with a p99 of 28 and
 
 The second is the cost. That budget leaves about 3 GB for sends during a copy of 11 GB, so they are paced with either start. The earlier copy reaches that point sooner, probably because its files and the recycled segments take space.
 A tenth of that size, on a busy machine with disks of 40 MiB/s, also stalled; its 177,017 violations were all late timers of the burst, and P1 to P3 held.
-The cases with 60 million timers had depended on ending first, and now have a budget of 40 GiB, with which `timer-burst` [is within its limits](runs-0.4.md#other-cases); the others have not been run.
+The cases with 60 million timers had depended on ending first. With 40 GiB, `timer-burst` [is within its limits](runs-0.4.md#other-cases), but that hides the bug, so they keep their 20 GiB.

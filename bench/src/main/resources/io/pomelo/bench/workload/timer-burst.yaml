@@ -1,6 +1,5 @@
 # 60 million pending timers, of which 3 million fall due in one second, beside the flash sale.
-# Counts are per broker group; --timers scales them. A node uses 18 GiB of disk, and needs a
-# budget of 40 GiB to run without compaction.
+# Counts are per broker group; --timers scales them. A node needs a disk budget of 20 GiB.
 extends: flash-sale
 duration: 50s
 
