@@ -13,13 +13,11 @@ from pathlib import Path
 
 LATENESS_LIMIT_S = 5.0
 SHIPPING_MARGIN_S = 2.0
-REMOTING_PAUSE_DELAY_S = 1.0
 # A Remoting client waits up to 30 s for its next route query.
 MAX_SEND_PAUSE_S = {"n": 20, "g": 20, "r": 40}
 INFINITY = float("inf")
 REFERENCE_GROUPS = ("n_ordered", "n_bulk")
 Delivery = namedtuple("Delivery", "time process id topic key checksum queue offset broker_id is_handled")
-Pause = namedtuple("Pause", "requested confirmed resume_requested resume_confirmed")
 Violation = namedtuple("Violation", "rule subject time description")
 
 
@@ -137,12 +135,6 @@ class History:
             for index, delivery in enumerate(deliveries):
                 offset, broker_id = first_deliveries.get(delivery.id, (-1, ""))
                 deliveries[index] = delivery._replace(offset=offset, broker_id=broker_id if delivery.process[0] == "n" else delivery.broker_id)
-
-    @functools.cache
-    def list_pauses(self, group):
-        """Returns, for each pause of the group, when it was requested and confirmed, and when its resumption was."""
-        times = [event["time"] for event in self.events if event.get("group") == group]
-        return [Pause(*times[index:index + 4]) for index in range(0, len(times), 4)]
 
     def get_fault_label(self, time):
         index = bisect.bisect_right(self.fault_times, time)
@@ -293,15 +285,8 @@ class Checker:
                         latest = message
                 seen.add(message.id)
 
-    def find_backlog_end(self, group, pause):
-        """Returns when the group had received the messages that were sent during the pause, behind which its timers wait."""
-        first_times = {delivery.id: delivery.time for delivery in reversed(self.history.deliveries[group])}
-        return max([pause.resume_confirmed] + [first_times[message.id] for message in self.history.messages.values() if message.id in first_times
-                                               and not message.transaction and pause.requested < max(message.time, message.due or 0) < pause.resume_confirmed])
-
     def check_deliveries(self, group):
         history, seen, handled = self.history, set(), set()
-        backlog_periods = [(pause.requested, self.find_backlog_end(group, pause)) for pause in history.list_pauses(group)]
         for delivery in history.deliveries[group]:
             message = history.messages.get(delivery.id)
             if not message or not is_subscribed(group, message):
@@ -322,11 +307,6 @@ class Checker:
                 self.add_violation("P1 refused send delivered", client, message.end, f"{description}: {message.detail}")
             if any(result == "cancelled" for _, result in message.cancellations) and not history.may_be_unshipped(message):
                 self.add_violation("cancelled timer delivered", client, message.end, description)
-            for pause in history.list_pauses(group):
-                start = pause.confirmed + (REMOTING_PAUSE_DELAY_S if group[0] == "r" else 0)
-                # Only stock clients may still handle what they have fetched.
-                if start < (delivery.time if group[0] == "n" else max(message.time, message.due or 0)) and delivery.time < pause.resume_requested:
-                    self.add_violation("delivered during a pause", group, delivery.time, description)
             ready = message.end
             if message.transaction:
                 is_committed, decided = history.ledger.get(message.transaction, (False, 0))
@@ -345,7 +325,7 @@ class Checker:
             if message.outcome != "acknowledged" or ready == INFINITY or "lagging" in group or history.may_be_unshipped(message):
                 continue
             due = start = max(ready, message.due)
-            for lost, returned in sorted(backlog_periods + [(outage[0], outage[2]) for outage in self.list_outages(message)]):
+            for lost, returned in sorted((outage[0], outage[2]) for outage in self.list_outages(message)):
                 if lost < start + LATENESS_LIMIT_S and start < returned:
                     start = returned
             lateness, fault_time = delivery.time - start, min(delivery.time, due + LATENESS_LIMIT_S)

@@ -9,8 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import checker
 from deployment import wait_until
 
-NAMES = ("split", "add-group", "drain", "remove-group", "rebalance", "switchover", "failover", "rejoin", "upgrade", "finalize",
-         "pause-groups", "resume-groups")
+NAMES = ("split", "add-group", "drain", "remove-group", "rebalance", "switchover", "failover", "rejoin", "upgrade", "finalize")
 TIMEOUT_S = 150
 # The step's next fault is timed from this log statement, because the command's start takes a varying time.
 START_MARKERS = dict.fromkeys(("add-group", "drain", "remove-group"), "The export of shard") | {
@@ -89,20 +88,6 @@ class Operations:
 
     def run_rebalance(self, _):
         self.repeat_command("cluster", "rebalance", f"--wait-timeout={TIMEOUT_S}s")
-
-    def run_pause_groups(self, _):
-        self.change_groups("pause")
-
-    def run_resume_groups(self, _):
-        self.change_groups("resume")
-
-    def change_groups(self, action):
-        def change_group(group):
-            self.deployment.record_event(type=action + "_requested", group=group)
-            self.repeat_command("consumer-group", action, group)
-            self.deployment.record_event(type=action + "_confirmed", group=group)
-        with ThreadPoolExecutor(2) as executor:
-            list(executor.map(change_group, [group for group in self.deployment.groups if "lagging" not in group]))
 
     def fetch_regions(self):
         return json.loads(self.repeat_command("cluster", "standby", "status", "--output", "json"))
