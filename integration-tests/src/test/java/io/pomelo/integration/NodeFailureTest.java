@@ -9,12 +9,14 @@ import io.pomelo.bench.generator.BenchRun;
 import io.pomelo.bench.report.BenchReport;
 import io.pomelo.server.cluster.LocalCluster;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kills real processes under load, while the checker verifies P1 to P4 for every message. */
+@Tag("latency")
 class NodeFailureTest {
   private static final int MESSAGES_PER_PHASE = 4000;
 

@@ -35,10 +35,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Restarts nodes of three groups under checked load. Nodes 0, 3 and 6 host the controller. */
+@Tag("latency")
 class NodeOperationsTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int MESSAGES_PER_PHASE = 500;

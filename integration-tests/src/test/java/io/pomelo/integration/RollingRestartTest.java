@@ -23,9 +23,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("latency")
 class RollingRestartTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final ClusterSetting PAUSE = ClusterSetting.REPLACEMENT_PAUSED_UNTIL;

@@ -35,6 +35,7 @@ import org.apache.rocketmq.common.message.MessageQueue;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -45,6 +46,7 @@ import org.junit.jupiter.api.parallel.Isolated;
  */
 @Isolated
 @SuppressWarnings("deprecation")
+@Tag("latency")
 class SplitTimerTest extends Scenario {
   private static final Duration MAX_TIMER_DELAY = Duration.ofSeconds(5);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);

@@ -28,6 +28,7 @@ import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.common.MQVersion;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Stock clients with default settings behind the generated HAProxy configuration. */
 @Isolated
 @SuppressWarnings("deprecation") // Client 4.9.8 has only the deprecated getters.
+@Tag("latency")
 class StableAddressTest extends Scenario {
   /** Below the 30 s after which a client repeats a pull that a silent node has not answered. */
   private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(15);

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.cli.CommandResult;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("latency")
 class DemoCommandTest {
   @Test
   void keepsThePromisesThroughALeaderKillAndStopsItsNodes() {

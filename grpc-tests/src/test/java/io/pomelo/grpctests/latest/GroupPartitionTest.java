@@ -16,6 +16,7 @@ import java.util.Set;
 import org.apache.rocketmq.client.apis.consumer.SimpleConsumer;
 import org.apache.rocketmq.client.apis.message.MessageView;
 import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 /** Both broker groups keep their majorities and their clients, but do not reach each other. */
 @Isolated
 @EnabledOnOs(OS.LINUX)
+@Tag("latency")
 class GroupPartitionTest {
   @Test
   @ExpectedFailure(

@@ -35,6 +35,7 @@ import org.apache.rocketmq.client.apis.consumer.SimpleConsumer;
 import org.apache.rocketmq.client.apis.message.MessageView;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -46,6 +47,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Stock clients behind the generated HAProxy configuration. */
 @Isolated
 @EnabledOnOs(OS.LINUX)
+@Tag("latency")
 class StableAddressTest {
   /** A poll that no one ends outlasts {@link #DELIVERY_TIMEOUT}. */
   private static final Duration AWAIT_DURATION = Duration.ofSeconds(30);

@@ -14,6 +14,7 @@ import io.pomelo.peers.rocketmq.RocketMqOptions;
 import io.pomelo.server.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.parallel.Isolated;
  * message.
  */
 @Isolated
+@Tag("latency")
 class LeaderFailureTest extends Scenario {
   private static final int MESSAGES_PER_PHASE = 1000;
 

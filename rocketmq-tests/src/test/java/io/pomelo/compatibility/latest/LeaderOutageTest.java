@@ -22,6 +22,7 @@ import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.remoting.protocol.RequestCode;
 import org.apache.rocketmq.remoting.protocol.route.TopicRouteData;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 @Isolated
 @Timeout(300)
 @SuppressWarnings("deprecation")
+@Tag("latency")
 class LeaderOutageTest extends Scenario {
   private static final Duration MAX_TIMER_DELAY = Duration.ofSeconds(5);
 
