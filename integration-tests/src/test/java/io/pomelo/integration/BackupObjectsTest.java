@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,22 @@ class BackupObjectsTest {
         .contains("were not checked");
     assertThat(runCommand(0, "cluster", "verify-backup", "--from", backups, "--object-store", url))
         .doesNotContain("were not checked");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "archive-backup-fails-with-copying-node", message = "cannot copy")
+  void backupIntoTheStoreContinuesOnAnotherNode() throws Exception {
+    // The first follower copies.
+    int copyingNodeId = cluster.awaitLeader(0) == 0 ? 1 : 0;
+    CompletableFuture<String> backup =
+        CompletableFuture.supplyAsync(
+            () -> takeBackup(url, "--rate=8MiB"), task -> Thread.ofPlatform().start(task));
+    await().atMost(TIMEOUT).until(() -> listKeys("backups/chunks/").size() > 4);
+
+    cluster.killNode(copyingNodeId);
+
+    backup.join();
+    runCommand(0, "cluster", "verify-backup", "--from", url);
   }
 
   private String takeBackup(String target, String option) {

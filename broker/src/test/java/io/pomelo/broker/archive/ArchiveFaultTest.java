@@ -12,6 +12,7 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.consumer.TestEntry;
 import io.pomelo.broker.consumer.TestStream;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.StreamQueue;
 import io.pomelo.protocol.frame.ErrorResponse;
@@ -129,6 +130,22 @@ class ArchiveFaultTest {
       fixture.sendMessages(DISK_MESSAGES / 50);
     }
     fixture.advanceMs(5000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "archive-https-upload-never-times-out", message = "Expected size")
+  void hangingUploadIsReported() {
+    fixture.createTopic();
+    fixture.sendMessages(DISK_MESSAGES);
+    fixture.getGroup().executors.objectStore.setPaused(true);
+    fixture.sendMessages(DISK_MESSAGES / 8);
+    fixture.advanceMs(100_000);
+    assertThat(fixture.listStoreIssues()).singleElement().asString().contains("has not ended");
+
+    fixture.getGroup().executors.objectStore.setPaused(false);
+    fixture.advanceMs(5000);
+    assertThat(fixture.listStoreIssues()).isEmpty();
+    fixture.assertReadableFrom(0);
   }
 
   @Test
