@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
@@ -57,7 +56,6 @@ class BackupObjectsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "archive-verify-backup-passes-without-objects", message = "exit code")
   void backupWhoseObjectsAreGoneFailsVerificationAndRestore() {
     String backups = directory.resolve("backups").toString();
     takeBackup(url, "--keep-history=1s");
@@ -86,7 +84,6 @@ class BackupObjectsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "archive-backup-and-copy-lose-objects", message = "Expected size")
   void backupInTheStoreHoldsItsObjectsUntilItIsPruned() throws IOException {
     takeBackup(url, "--keep=2");
     List<String> firstHolds = listKeys("holds/group-0/");
@@ -106,7 +103,6 @@ class BackupObjectsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "archive-backup-fails-with-copying-node", message = "cannot copy")
   void backupIntoTheStoreContinuesOnAnotherNode() throws Exception {
     // The first follower copies.
     int copyingNodeId = cluster.awaitLeader(0) == 0 ? 1 : 0;

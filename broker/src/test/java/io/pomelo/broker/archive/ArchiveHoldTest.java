@@ -5,6 +5,8 @@ import static io.pomelo.broker.archive.ArchiveFixture.HOUR_MS;
 import static io.pomelo.broker.archive.ArchiveFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.storage.archive.ArchiveHolds;
+import io.pomelo.storage.object.ObjectStoreException;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +48,31 @@ class ArchiveHoldTest {
       awaitHourlyScan();
       assertThat(original.store.getObjects().keySet()).containsExactly("pomelo-store");
     }
+  }
+
+  @Test
+  void heldObjectsStayUntilTheHoldIsDeletedAlsoWhileItIsDamaged() throws ObjectStoreException {
+    original.createTopic();
+    original.sendMessages(2 * DISK_MESSAGES);
+    original.advanceMs(1000);
+    Set<String> heldKeys = Set.copyOf(original.getObjects(0).keySet());
+    String key = ArchiveHolds.formatKey(0, "backup-1-1");
+    ArchiveHolds.writeHold(
+        original.store, key, List.of(original.getGroup().getBroker().getArchive().getManifest()));
+    original.sendMessages(DISK_MESSAGES);
+
+    deleteTopic(original);
+    assertThat(original.getObjects(0).keySet()).isEqualTo(heldKeys);
+
+    original.store.getObjects().put(key, new byte[20]);
+    original.getGroup().restart();
+    original.awaitDeletions();
+    assertThat(original.getObjects(0).keySet()).isEqualTo(heldKeys);
+    assertThat(original.listStoreIssues()).singleElement().asString().contains(key);
+
+    original.store.getObjects().remove(key);
+    awaitHourlyScan();
+    assertThat(original.getObjects(0)).isEmpty();
   }
 
   private void awaitHourlyScan() {

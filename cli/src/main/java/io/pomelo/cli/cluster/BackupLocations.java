@@ -16,9 +16,10 @@ final class BackupLocations {
 
   /** Returns null if {@code location} is a directory. {@code options} may have the endpoint. */
   static @Nullable Settings findStoreSettings(String location, Settings options) {
-    if (!location.matches("(?is)(s3|file):.*")) {
-      return null;
-    }
+    return location.matches("(?is)(s3|file):.*") ? createStoreSettings(location, options) : null;
+  }
+
+  static Settings createStoreSettings(String location, Settings options) {
     Settings settings =
         new Settings().set(Setting.OBJECT_STORE, BudgetOptions.resolveStoreUrl(location));
     if (StoreLocation.findDirectory(location) == null) {

@@ -5,6 +5,7 @@ import io.pomelo.server.config.Settings;
 import io.pomelo.server.restore.ClusterRestore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -24,14 +25,11 @@ final class BackupSelector {
           "The backup in that directory (default: the newest for a restore, and all for a verification).")
   private @Nullable Integer number;
 
-  /** Verifies the named backup, or else all of them. */
-  ClusterRestore verifyBackups(Settings options) throws IOException {
-    if (number == null) {
-      return ClusterRestore.verifyAllBackups(openDirectory(options));
-    }
-    ClusterRestore restore = verifyBackup(options);
-    restore.checkArchives();
-    return restore;
+  /** Verifies the named backup, or else all of them, and returns the newest first. */
+  List<ClusterRestore> verifyBackups(Settings options) throws IOException {
+    return number == null
+        ? ClusterRestore.verifyAllBackups(openDirectory(options))
+        : List.of(verifyBackup(options));
   }
 
   ClusterRestore verifyBackup(Settings options) throws IOException {

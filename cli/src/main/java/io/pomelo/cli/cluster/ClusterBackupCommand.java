@@ -3,16 +3,19 @@ package io.pomelo.cli.cluster;
 import io.pomelo.cli.common.OutputOption;
 import io.pomelo.cli.common.SizeConverter;
 import io.pomelo.server.admin.ClusterView;
+import io.pomelo.server.backup.BackupManifest;
 import io.pomelo.server.backup.BackupSummary;
 import io.pomelo.server.backup.ClusterBackup;
 import io.pomelo.server.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -57,8 +60,8 @@ final class ClusterBackupCommand implements Callable<Integer> {
       names = "--keep-history",
       paramLabel = "DURATION",
       description =
-          "How long the cluster keeps the objects in its object-store that the backup refers to (default: 7d).")
-  private Duration historyDuration = ClusterBackup.DEFAULT_HISTORY_DURATION;
+          "How long the cluster keeps the objects in its object-store that the backup refers to (default: as long as a backup in that store exists, and 7d for a directory).")
+  private @Nullable Duration historyDuration;
 
   @Override
   public Integer call() throws IOException {
@@ -81,6 +84,14 @@ final class ClusterBackupCommand implements Callable<Integer> {
               5,
               TimeUnit.SECONDS);
       summary = backup.takeBackup(keptCount);
+    }
+    Long endMs = backup.findObjectsKeptUntilMs();
+    if (endMs != null && endMs != BackupManifest.WHILE_BACKUP_EXISTS) {
+      output
+          .getErr()
+          .println(
+              "The cluster keeps the backup's objects until %s; --keep-history changes that."
+                  .formatted(Instant.ofEpochMilli(endMs)));
     }
     output.printObject(
         new BackupRow(

@@ -3,25 +3,30 @@ package io.pomelo.cli.cluster;
 import io.pomelo.cli.common.CommandFailedException;
 import io.pomelo.cli.common.Converters;
 import io.pomelo.cli.common.OutputOption;
+import io.pomelo.server.backup.BackupManifest;
 import io.pomelo.server.backup.BackupSummary;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalClusterBuilder;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
+import io.pomelo.server.config.StoreLocation;
 import io.pomelo.server.layout.ClusterDirectory;
 import io.pomelo.server.layout.ClusterSecurity;
 import io.pomelo.server.layout.ClusterShape;
+import io.pomelo.server.objectstore.NodeStore;
 import io.pomelo.server.restore.ClusterRestore;
+import io.pomelo.storage.object.ObjectStore;
+import io.pomelo.storage.object.ObjectStoreException;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -77,6 +82,12 @@ final class ClusterRestoreCommand implements Callable<Integer> {
       description = "Give up these broker groups, which were added after the backup.")
   private List<Integer> abandonedGroupIds = new ArrayList<>();
 
+  @Option(
+      names = "--allow-missing-objects",
+      description =
+          "Restore although uploaded objects are missing. Readers stop at their messages.")
+  private boolean allowsMissingObjects;
+
   @Override
   public Integer call() throws IOException {
     ClusterRestore restore = backup.verifyBackup(budgets.getSettings());
@@ -89,6 +100,9 @@ final class ClusterRestoreCommand implements Callable<Integer> {
       throw new CommandFailedException(
           directory
               + " has a second region, whose log a restore cannot continue; fail over to it, or stop both regions and restore to a new directory");
+    }
+    if (restore.findObjectsKeptUntil().isPresent()) {
+      listStores(cluster, nodeSettings).forEach(location -> checkObjects(restore, location));
     }
     boolean needsSecurity = !insecure && restore.mayBeSecured();
     String reason =
@@ -143,15 +157,15 @@ final class ClusterRestoreCommand implements Callable<Integer> {
     }
     restore
         .findObjectsKeptUntil()
-        .filter(Instant.now()::isAfter)
+        .filter(end -> end.toEpochMilli() != BackupManifest.WHILE_BACKUP_EXISTS)
         .ifPresent(
             end ->
                 output
                     .getErr()
                     .println(
-                        "The backup's uploaded history was kept until "
+                        "If the backed-up cluster still runs, it may delete the backup's objects after "
                             + end
-                            + ". If its cluster ran after that, reads of what it has deleted will fail."));
+                            + ", until the restored cluster has started."));
     BackupSummary summary = restore.getSummary();
     output
         .getErr()
@@ -181,5 +195,34 @@ final class ClusterRestoreCommand implements Callable<Integer> {
             .toList());
     output.getErr().println("Start all nodes once they are restored. They need no bootstrap.");
     return ExitCode.OK;
+  }
+
+  private List<StoreLocation> listStores(ClusterDirectory cluster, Settings newNodeSettings)
+      throws IOException {
+    if (!cluster.hasCluster()) {
+      return Stream.ofNullable(StoreLocation.parse(newNodeSettings)).toList();
+    }
+    return cluster.readConfigs().stream()
+        .filter(node -> nodeIds.isEmpty() || nodeIds.contains(node.nodeId()))
+        .flatMap(node -> Stream.ofNullable(node.objectStore()))
+        .distinct()
+        .toList();
+  }
+
+  /** An unreadable store is no error, since only the nodes may have access to it. */
+  private void checkObjects(ClusterRestore restore, StoreLocation location) {
+    try (ObjectStore store = NodeStore.openStore(location)) {
+      restore.checkArchives(store);
+    } catch (ObjectStoreException e) {
+      if (!e.isOfOneObject()) {
+        output.getErr().println("The uploaded objects were not checked: " + e.getMessage());
+      } else if (allowsMissingObjects) {
+        output.getErr().println("Reads of some uploaded messages will fail: " + e.getMessage());
+      } else {
+        throw new CommandFailedException(
+            "the backup is incomplete: %s; put it back, select another --backup, or pass --allow-missing-objects"
+                .formatted(e.getMessage()));
+      }
+    }
   }
 }

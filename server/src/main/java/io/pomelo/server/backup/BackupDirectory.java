@@ -5,8 +5,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.storage.CorruptionException;
-import io.pomelo.storage.archive.Manifest;
-import io.pomelo.storage.archive.ManifestTree;
 import io.pomelo.storage.file.FileFormat;
 import io.pomelo.storage.object.ObjectStore;
 import java.io.Closeable;
@@ -17,18 +15,19 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -128,24 +127,9 @@ public final class BackupDirectory {
     }
   }
 
-  /**
-   * Throws with the name of a missing object of the uploaded history that a backup in an object
-   * store still keeps. It reads only the manifests' pages.
-   */
-  public void checkArchives(BackupManifest manifest) throws IOException {
-    Long endMs = manifest.objectsKeptUntilMs();
-    if (!(files instanceof StoredBackupFiles stored)
-        || manifest.archives() == null
-        || endMs == null
-        || endMs < System.currentTimeMillis()) {
-      return;
-    }
-    for (Map.Entry<Integer, String> archive : manifest.archives().entrySet()) {
-      ManifestTree.checkObjects(
-          stored.getStore(),
-          archive.getKey(),
-          Manifest.decode(Unpooled.wrappedBuffer(Base64.getDecoder().decode(archive.getValue()))));
-    }
+  /** Returns null for a directory outside the object store. */
+  @Nullable BackupObjects findObjects() {
+    return files instanceof StoredBackupFiles stored ? new BackupObjects(stored.getStore()) : null;
   }
 
   Optional<BackupManifest> findNewestIntactManifest() throws IOException {
@@ -193,6 +177,9 @@ public final class BackupDirectory {
       throw new IOException(
           locateChunk(missingChunks.iterator().next())
               + " was deleted during the backup; repeat the command");
+    }
+    if (Objects.equals(manifest.objectsKeptUntilMs(), BackupManifest.WHILE_BACKUP_EXISTS)) {
+      Objects.requireNonNull(findObjects()).acquireHolds(number, manifest);
     }
     recordOwner(manifest.decodePlan().clusterId());
     files.writeFile(
@@ -299,7 +286,12 @@ public final class BackupDirectory {
       }
     }
     files.syncDirectory("");
-    if (listNumbers().size() > intactCount) {
+    List<Integer> keptNumbers = listNumbers();
+    BackupObjects objects = findObjects();
+    if (objects != null) {
+      objects.releaseHolds(keptNumbers);
+    }
+    if (keptNumbers.size() > intactCount) {
       return;
     }
     files.deleteFiles(

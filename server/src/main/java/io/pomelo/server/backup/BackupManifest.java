@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.storage.archive.Manifest;
 import io.pomelo.storage.checkpoint.CheckpointFile;
 import io.pomelo.storage.log.LogPoint;
 import java.util.Base64;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param secured whether the cluster required credentials; null in a backup of release 0.2.0
  * @param archives by group id, the encoded {@link Manifest} of those objects, in Base64
  * @param objectsKeptUntilMs until when the cluster keeps the objects that the backup refers to;
- *     null if it refers to none
+ *     null if it refers to none, and {@link #WHILE_BACKUP_EXISTS} if it has holds
  */
 public record BackupManifest(
     long timeMs,
@@ -34,6 +36,8 @@ public record BackupManifest(
     @Nullable Boolean secured,
     @Nullable Long objectsKeptUntilMs,
     @Nullable Map<Integer, String> archives) {
+  public static final long WHILE_BACKUP_EXISTS = Long.MAX_VALUE;
+
   /** Whole entries, from the one after {@code previous} up to {@code last}. */
   public record LogChunk(String chunk, LogPoint previous, LogPoint last) {}
 
@@ -60,6 +64,18 @@ public record BackupManifest(
 
   public BootstrapPlan decodePlan() {
     return BootstrapPlan.decode(Unpooled.wrappedBuffer(Base64.getDecoder().decode(plan)));
+  }
+
+  Map<Integer, Manifest> decodeArchives() {
+    Map<Integer, Manifest> manifestsByGroupId = new TreeMap<>();
+    if (archives != null) {
+      archives.forEach(
+          (groupId, archive) ->
+              manifestsByGroupId.put(
+                  groupId,
+                  Manifest.decode(Unpooled.wrappedBuffer(Base64.getDecoder().decode(archive)))));
+    }
+    return manifestsByGroupId;
   }
 
   /**

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -36,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * {@link ConsistentCut}.
  */
 public final class ClusterBackup {
-  public static final Duration DEFAULT_HISTORY_DURATION = Duration.ofDays(7);
+  private static final Duration DEFAULT_HISTORY_DURATION = Duration.ofDays(7);
+  private static final int MAX_ATTEMPTS = 3;
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
 
   private final ClusterView cluster;
@@ -49,9 +51,10 @@ public final class ClusterBackup {
   private final long bytesPerSecond;
   private final LongAdder copiedBytes = new LongAdder();
   private final Map<Integer, Long> endPositionsByGroupId = new ConcurrentHashMap<>();
+  private final Set<Integer> failedNodeIds = ConcurrentHashMap.newKeySet();
   private BootstrapPlan plan;
   private long timeMs;
-  private Duration historyDuration = DEFAULT_HISTORY_DURATION;
+  private @Nullable Duration historyDuration;
   private final Map<Integer, String> archivesByGroupId = new ConcurrentSkipListMap<>();
 
   /** {@code bytesPerSecond} is how much faster than its log grows each group is read. */
@@ -82,9 +85,26 @@ public final class ClusterBackup {
     plan = cluster.plan();
   }
 
-  /** Sets for how long the cluster keeps the uploaded history that the backup refers to. */
-  public void setHistoryDuration(Duration duration) {
+  /**
+   * Sets for how long the cluster keeps the uploaded history that the backup refers to. With null,
+   * that is as long as a backup in the object store exists, and 7 days for one in a directory.
+   */
+  public void setHistoryDuration(@Nullable Duration duration) {
     historyDuration = duration;
+  }
+
+  /** Returns, after the backup, {@link BackupManifest#objectsKeptUntilMs}. */
+  public @Nullable Long findObjectsKeptUntilMs() {
+    if (archivesByGroupId.isEmpty()) {
+      return null;
+    }
+    return storeId != null && historyDuration == null
+        ? BackupManifest.WHILE_BACKUP_EXISTS
+        : timeMs + getPinDuration().toMillis();
+  }
+
+  private Duration getPinDuration() {
+    return Objects.requireNonNullElse(historyDuration, DEFAULT_HISTORY_DURATION);
   }
 
   /** Any thread may call this. */
@@ -101,7 +121,7 @@ public final class ClusterBackup {
       directory.checkOwner(plan.clusterId());
       directory.deleteLeftovers(plan);
       try {
-        BackupSummary summary = writeBackup();
+        BackupSummary summary = writeWithRetries();
         directory.pruneBackups(keptCount, plan);
         return summary;
       } catch (IOException | RuntimeException e) {
@@ -111,6 +131,20 @@ public final class ClusterBackup {
           e.addSuppressed(deletionFailure);
         }
         throw e;
+      }
+    }
+  }
+
+  /** A node's copy ends with the node, and another's may begin beyond the cut. */
+  private BackupSummary writeWithRetries() throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      int failedCount = failedNodeIds.size();
+      try {
+        return writeBackup();
+      } catch (IOException e) {
+        if (attempt == MAX_ATTEMPTS || failedNodeIds.size() == failedCount) {
+          throw e;
+        }
       }
     }
   }
@@ -134,10 +168,16 @@ public final class ClusterBackup {
             BackupManifest.encodePlan(plan),
             List.copyOf(copies.values()),
             cluster.connector().isSecured(),
-            archivesByGroupId.isEmpty() ? null : timeMs + historyDuration.toMillis(),
+            findObjectsKeptUntilMs(),
             archivesByGroupId);
     int number = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
     directory.writeManifest(number, manifest);
+    BackupObjects objects = directory.findObjects();
+    if (objects != null) {
+      // The writes have also succeeded if the store's volume was unmounted.
+      new StoreMarker(plan.clusterId(), Objects.requireNonNull(storeId))
+          .checkPresence(objects.store());
+    }
     return BackupSummary.summarizeManifest(number, manifest);
   }
 
@@ -156,7 +196,8 @@ public final class ClusterBackup {
   private GroupCopier createCopier(GroupCopy earlier) {
     return storeId == null || earlier.groupId() == ClusterView.CONTROLLER
         ? new GroupBackup(cluster, directory, new CopyPacer(bytesPerSecond, copiedBytes), earlier)
-        : new DelegatedCopy(cluster, directory, storeId, bytesPerSecond, copiedBytes, earlier);
+        : new DelegatedCopy(
+            cluster, directory, storeId, bytesPerSecond, copiedBytes, earlier, failedNodeIds);
   }
 
   private static void copyStates(List<GroupCopier> groups) throws IOException {
@@ -191,7 +232,7 @@ public final class ClusterBackup {
       if (leader.describeLog().formatVersion() >= FormatVersion.V4) {
         ByteBuf archive =
             leader.pinArchive(
-                Objects.requireNonNull(endPositionsByGroupId.get(groupId)), historyDuration);
+                Objects.requireNonNull(endPositionsByGroupId.get(groupId)), getPinDuration());
         archivesByGroupId.remove(groupId);
         if (Manifest.decode(archive.slice()).countSegments() > 0) {
           archivesByGroupId.put(

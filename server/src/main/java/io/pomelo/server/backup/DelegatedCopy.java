@@ -8,13 +8,14 @@ import io.pomelo.server.admin.RemoteReplica;
 import io.pomelo.server.backup.BackupManifest.GroupCopy;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,18 +30,22 @@ final class DelegatedCopy implements GroupCopier {
   private final long bytesPerSecond;
   private final LongAdder copiedBytes;
   private final GroupCopy earlier;
+  private final Set<Integer> failedNodeIds;
   private final UUID backupId = UUID.randomUUID();
   private @Nullable NodeMetadata node;
   private String earlierChunk = "";
   private @Nullable CopyGroupProgress progress;
 
+  /** Avoids {@code failedNodeIds}, and adds its node to them if that fails. */
   DelegatedCopy(
       ClusterView cluster,
       BackupDirectory directory,
       UUID storeId,
       long bytesPerSecond,
       LongAdder copiedBytes,
-      GroupCopy earlier) {
+      GroupCopy earlier,
+      Set<Integer> failedNodeIds) {
+    this.failedNodeIds = failedNodeIds;
     this.cluster = cluster;
     this.directory = directory;
     this.storeId = storeId;
@@ -58,7 +63,11 @@ final class DelegatedCopy implements GroupCopier {
   public void copyState() throws IOException {
     node =
         GroupBackup.selectSource(
-            cluster.fetchCurrentGroup(getGroupId()), getGroupId(), earlier.nodeId(), Map.of());
+            cluster.fetchCurrentGroup(getGroupId()),
+            getGroupId(),
+            earlier.nodeId(),
+            failedNodeIds.stream()
+                .collect(Collectors.toMap(nodeId -> nodeId, _ -> Integer.MAX_VALUE)));
     earlierChunk = directory.writeGroupCopy(earlier);
     pollUntil(-1, CopyGroupProgress::hasState);
   }
@@ -109,6 +118,7 @@ final class DelegatedCopy implements GroupCopier {
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
     } catch (IOException e) {
+      failedNodeIds.add(node.nodeId());
       throw new IOException(prefix + e.getMessage(), e);
     }
   }

@@ -81,11 +81,9 @@ final class StoredBackupFiles implements BackupFiles {
     List<String> names = new ArrayList<>();
     for (String start : directory.isEmpty() ? List.of("backup-", "cluster-id-") : List.of("")) {
       String prefix = PREFIX + directory + start;
-      for (List<String> keys = store.listKeys(prefix, "");
-          !keys.isEmpty();
-          keys = store.listKeys(prefix, keys.getLast())) {
-        keys.forEach(key -> names.add(key.substring((PREFIX + directory).length())));
-      }
+      store
+          .listAllKeys(prefix)
+          .forEach(key -> names.add(key.substring((PREFIX + directory).length())));
     }
     return names;
   }
@@ -119,9 +117,8 @@ final class StoredBackupFiles implements BackupFiles {
     } catch (NoSuchFileException _) {
       return null;
     }
-    ByteBuf payload =
-        content.slice().skipBytes(Math.min(FileFormat.HEADER_SIZE, content.readableBytes()));
-    if (!format.encode(target -> target.writeBytes(payload.slice())).equals(content)) {
+    ByteBuf payload = format.findPayload(content);
+    if (payload == null) {
       throw new CorruptionException(
           Path.of(locateFile(name)), 0, "the checksum or the version does not match");
     }

@@ -16,6 +16,7 @@ import io.pomelo.server.ReplicaLimits;
 import io.pomelo.server.admin.ClusterView;
 import io.pomelo.server.backup.BackupDirectory;
 import io.pomelo.server.backup.BackupManifest;
+import io.pomelo.server.backup.BackupObjects;
 import io.pomelo.server.backup.BackupSummary;
 import io.pomelo.server.config.ConfigurationException;
 import io.pomelo.server.config.HostPort;
@@ -27,9 +28,12 @@ import io.pomelo.server.security.PrivateFiles;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.LocalFileSystem;
 import io.pomelo.storage.log.LogOptions;
+import io.pomelo.storage.object.ObjectStore;
+import io.pomelo.storage.object.ObjectStoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -72,24 +76,25 @@ public final class ClusterRestore {
     return restore;
   }
 
-  /** As {@link #verifyBackup}, for every backup in {@code directory}. Returns the newest. */
-  public static ClusterRestore verifyAllBackups(BackupDirectory directory) throws IOException {
+  /** As {@link #verifyBackup}, for every backup in {@code directory}. Returns the newest first. */
+  public static List<ClusterRestore> verifyAllBackups(BackupDirectory directory)
+      throws IOException {
     ClusterRestore newest = verifyBackup(directory, null);
-    newest.checkArchives();
+    List<ClusterRestore> backups = new ArrayList<>(List.of(newest));
     Set<String> verifiedChunks = newest.manifest.listChunks();
     for (int number : newest.backup.listNumbers()) {
       if (number < newest.number) {
         ClusterRestore older = new ClusterRestore(newest.backup, number);
         older.verifyContent(verifiedChunks);
-        older.checkArchives();
+        backups.add(older);
       }
     }
-    return newest;
+    return backups;
   }
 
-  /** A restore omits this, since one missing object of history must not prevent it. */
-  public void checkArchives() throws IOException {
-    backup.checkArchives(manifest);
+  /** Throws with the name of an uploaded object that the backup refers to, and that is missing. */
+  public void checkArchives(ObjectStore store) throws ObjectStoreException {
+    new BackupObjects(store).checkObjects(manifest);
   }
 
   private void verifyContent(Set<String> verifiedChunks) throws IOException {

@@ -145,7 +145,11 @@ class ClusterBackupTest {
 
     new ClusterBackup(cluster.awaitHealth(), backups, BYTES_PER_SECOND).takeBackup(1);
 
-    assertThat(ClusterRestore.verifyAllBackups(new BackupDirectory(backups)).getSummary().backup())
+    assertThat(
+            ClusterRestore.verifyAllBackups(new BackupDirectory(backups))
+                .getFirst()
+                .getSummary()
+                .backup())
         .isEqualTo(2);
   }
 
