@@ -147,7 +147,8 @@ public final class ArchiveService implements BrokerComponent {
     if (failure != null) {
       return failure.getMessage();
     }
-    return leader == null ? null : leader.getUploadFailure();
+    String stall = client.findStall();
+    return stall != null || leader == null ? stall : leader.getUploadFailure();
   }
 
   @Override

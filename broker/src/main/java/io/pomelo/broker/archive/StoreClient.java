@@ -8,6 +8,7 @@ import io.pomelo.storage.object.ObjectStore;
 import io.pomelo.storage.object.ObjectStoreException;
 import io.pomelo.storage.object.StoreConnection;
 import io.pomelo.storage.object.StoreMarker;
+import java.util.ArrayDeque;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -25,6 +26,9 @@ final class StoreClient {
   private static final long CHECK_INTERVAL_MS = 60_000;
   private static final long RETRY_INTERVAL_MS = 1000;
 
+  /** Exceeds the timeouts of all attempts of an S3 request. A call to a file system has none. */
+  private static final long STALL_REPORT_DELAY_MS = 90_000;
+
   /** Blocks. */
   @FunctionalInterface
   interface Task<T extends @Nullable Object> {
@@ -37,6 +41,10 @@ final class StoreClient {
   private final String location;
   private final ArchiveLimits limits;
   private final ArchiveReader reader;
+
+  /** Of the background tasks that have not ended, in ascending order. */
+  private final ArrayDeque<Long> workStartTimesMs = new ArrayDeque<>();
+
   private boolean isClosed;
   private boolean isChecking;
   private long nextCheckMs = Long.MIN_VALUE;
@@ -90,7 +98,28 @@ final class StoreClient {
   /** Like {@link #submitRead}, for background work. */
   <T extends @Nullable Object> void submitWork(
       Task<T> task, Consumer<T> onSuccess, Consumer<ObjectStoreException> onFailure) {
-    submitTask(connection.writers(), task, onSuccess, onFailure);
+    Long startMs = context.clock().getMonotonicMs();
+    workStartTimesMs.add(startMs);
+    submitTask(
+        connection.writers(),
+        task,
+        result -> {
+          workStartTimesMs.remove(startMs);
+          onSuccess.accept(result);
+        },
+        failure -> {
+          workStartTimesMs.remove(startMs);
+          onFailure.accept(failure);
+        });
+  }
+
+  /** Describes a background task that hangs, or returns null. */
+  @Nullable String findStall() {
+    Long startMs = workStartTimesMs.peek();
+    return startMs == null || context.clock().getMonotonicMs() - startMs < STALL_REPORT_DELAY_MS
+        ? null
+        : "a request to %s has not ended within %d s"
+            .formatted(store.formatUrl(""), STALL_REPORT_DELAY_MS / 1000);
   }
 
   /** Runs {@code onPresent} if the store has the marker of {@code operation}, or else fails it. */

@@ -12,7 +12,6 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.consumer.TestEntry;
 import io.pomelo.broker.consumer.TestStream;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.StreamQueue;
 import io.pomelo.protocol.frame.ErrorResponse;
@@ -133,7 +132,6 @@ class ArchiveFaultTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "archive-https-upload-never-times-out", message = "Expected size")
   void hangingUploadIsReported() {
     fixture.createTopic();
     fixture.sendMessages(DISK_MESSAGES);

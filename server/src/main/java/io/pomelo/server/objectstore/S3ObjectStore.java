@@ -12,21 +12,23 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -68,14 +70,11 @@ final class S3ObjectStore implements ObjectStore {
     this.credentials = credentials;
   }
 
-  /** Takes the region and the credentials from the SDK's standard chains. */
   static ObjectStore openBucket(StoreLocation.Bucket location) {
     // The JDK keeps only 5 idle connections to a server by default.
     System.getProperties().putIfAbsent("http.maxConnections", "40");
-    return new S3ObjectStore(
-        location,
-        () -> DefaultAwsRegionProviderChain.builder().build().getRegion(),
-        DefaultCredentialsProvider.builder().build());
+    AwsSources sources = new AwsSources(location);
+    return new S3ObjectStore(location, sources::resolveRegion, sources.createCredentialsProvider());
   }
 
   private S3Client createClient(Region region) {
@@ -244,6 +243,27 @@ final class S3ObjectStore implements ObjectStore {
         () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
   }
 
+  /**
+   * The attempt's timeout interrupts its thread, which closes the socket only of a virtual one.
+   * Closing a TLS socket in another way waits for a blocked write.
+   */
+  private static <T> T runInterruptibly(Supplier<T> request) {
+    FutureTask<T> task = new FutureTask<>(request::get);
+    Thread.ofVirtual().name("store-request").start(task);
+    try {
+      return task.get();
+    } catch (InterruptedException e) {
+      task.cancel(/* mayInterruptIfRunning= */ true);
+      Thread.currentThread().interrupt();
+      throw AbortedException.create("the request was interrupted", e);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw (RuntimeException) Objects.requireNonNull(e.getCause());
+    }
+  }
+
   private <T> T sendRequest(String key, Function<S3Client, T> request) throws ObjectStoreException {
     S3Client s3 = getClient();
     try {
@@ -252,10 +272,13 @@ final class S3ObjectStore implements ObjectStore {
       throw new ObjectStoreException(
           Reason.REFUSED,
           formatUrl(key),
-          "no credentials were found; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, a profile or a role");
+          "no credentials were found; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, a profile or a role"
+              + (endpoint == null
+                  ? ""
+                  : "; with object-store-endpoint, an instance role needs AWS_EC2_METADATA_DISABLED=false"));
     }
     try {
-      return request.apply(s3);
+      return runInterruptibly(() -> request.apply(s3));
     } catch (S3Exception e) {
       String code = e.awsErrorDetails() == null ? null : e.awsErrorDetails().errorCode();
       if ("NoSuchKey".equals(code)) {

@@ -7,7 +7,6 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.server.config.StoreLocation;
 import io.pomelo.storage.object.ObjectStore;
 import io.pomelo.storage.object.ObjectStoreException;
@@ -66,7 +65,6 @@ class S3ProcessTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "archive-https-upload-never-times-out", message = "has ended")
   void uploadOverAStalledTlsConnectionIsRepeated() throws Exception {
     Path keyFile = directory.resolve("keys.p12");
     HttpsServer server = HttpsServer.create(LOOPBACK, 0);
@@ -97,7 +95,6 @@ class S3ProcessTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "archive-custom-endpoint-uses-instance-role", message = "/latest/")
   void customEndpointDoesNotUseTheInstanceRoleOrRegion() throws Exception {
     String endpoint = startPlainStore();
 
