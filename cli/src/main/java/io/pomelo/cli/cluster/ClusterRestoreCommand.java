@@ -24,9 +24,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -200,11 +200,11 @@ final class ClusterRestoreCommand implements Callable<Integer> {
   private List<StoreLocation> listStores(ClusterDirectory cluster, Settings newNodeSettings)
       throws IOException {
     if (!cluster.hasCluster()) {
-      return Stream.ofNullable(StoreLocation.parse(newNodeSettings)).toList();
+      return Optional.ofNullable(StoreLocation.parse(newNodeSettings)).stream().toList();
     }
     return cluster.readConfigs().stream()
         .filter(node -> nodeIds.isEmpty() || nodeIds.contains(node.nodeId()))
-        .flatMap(node -> Stream.ofNullable(node.objectStore()))
+        .flatMap(node -> Optional.ofNullable(node.objectStore()).stream())
         .distinct()
         .toList();
   }
