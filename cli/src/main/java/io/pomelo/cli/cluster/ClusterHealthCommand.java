@@ -57,9 +57,8 @@ final class ClusterHealthCommand implements Callable<Integer> {
           Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) >= 0;
       try {
         ClusterView view = ClusterView.fetchView(connector, servers);
-        ClusterHealth health = ClusterHealth.evaluateView(view);
-        if (health.healthy() || isLastAttempt) {
-          return health.addControllerWarnings(view);
+        if (isLastAttempt || ClusterHealth.evaluateView(view).healthy()) {
+          return ClusterHealth.evaluateRegions(view, servers).addControllerWarnings(view);
         }
       } catch (IOException e) {
         if (isLastAttempt) {

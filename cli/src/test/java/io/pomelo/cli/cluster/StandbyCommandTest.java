@@ -293,13 +293,38 @@ class StandbyCommandTest {
     assertThat(result.get("unchecked_group_ids")).isEmpty();
   }
 
+  @Test
+  void healthAdvisesAFailoverOnceThePrimaryRegionIsLost() throws Exception {
+    startRegions(LocalCluster.builder(getClusterDirectory()));
+    LocalCluster first = regions.openFirstRegion();
+    LocalCluster second = regions.openSecondRegion();
+
+    first.killNodes(first.listNodeIds());
+
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(
+                        List.of(
+                            CommandResult.runOnServers(second.getServers(), "cluster health")
+                                .output(),
+                            fetchPage(second, 0, "/health"),
+                            fetchPage(second, 0, "/api/overview")))
+                    .allSatisfy(
+                        text ->
+                            assertThat(text)
+                                .contains("has its data until", "pomelo cluster standby failover")
+                                .doesNotContain("promote-survivor")));
+  }
+
   private String scrapeLeader() throws Exception {
     LocalCluster primary = regions.openFirstRegion();
-    URI uri =
-        URI.create(
-            "http://"
-                + primary.getConfigs().get(primary.awaitLeader(0)).httpAddress()
-                + "/metrics");
+    return fetchPage(primary, primary.awaitLeader(0), "/metrics");
+  }
+
+  private static String fetchPage(LocalCluster region, int nodeId, String path) throws Exception {
+    URI uri = URI.create("http://" + region.getConfigs().get(nodeId).httpAddress() + path);
     try (HttpClient client = HttpClient.newHttpClient()) {
       return client.send(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofString()).body();
     }

@@ -4,11 +4,15 @@ import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.node.NodeHealth;
+import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,6 +41,19 @@ public record ClusterHealth(
    * many other issues, and then the nodes in order.
    */
   public static ClusterHealth evaluateView(ClusterView view) {
+    return evaluateView(view, Map.of());
+  }
+
+  /**
+   * Like {@link #evaluateView(ClusterView)}, but queries the standby region if a group has no
+   * leader. {@code servers} are those from which {@code view} was fetched.
+   */
+  public static ClusterHealth evaluateRegions(ClusterView view, Collection<HostPort> servers) {
+    return evaluateView(view, FailoverAdvice.fetchAdvice(view, servers));
+  }
+
+  private static ClusterHealth evaluateView(
+      ClusterView view, Map<Integer, String> failoverAdviceByGroupId) {
     List<NodeMetadata> nodes = view.plan().topology().nodes();
     List<Integer> groupIds =
         nodes.stream()
@@ -48,7 +65,11 @@ public record ClusterHealth(
     for (int groupId : groupIds) {
       if (view.findLeader(groupId).isEmpty()) {
         causes.add(
-            new Cause(HealthCause.NO_LEADER, groupId, null, describeNoLeader(view, groupId)));
+            new Cause(
+                HealthCause.NO_LEADER,
+                groupId,
+                null,
+                describeNoLeader(view, groupId, failoverAdviceByGroupId.get(groupId))));
       }
     }
     if (view.findLeader(ClusterView.CONTROLLER).isEmpty()) {
@@ -60,7 +81,10 @@ public record ClusterHealth(
               "The controller on nodes "
                   + view.plan().topology().controllerNodeIds()
                   + " has no leader, so topics and groups cannot change"
-                  + getAdvice(view, ClusterView.CONTROLLER)));
+                  + getAdvice(
+                      view,
+                      ClusterView.CONTROLLER,
+                      failoverAdviceByGroupId.get(ClusterView.CONTROLLER))));
     }
     List<Cause> nodeCauses = new ArrayList<>();
     for (NodeMetadata node : nodes) {
@@ -92,15 +116,19 @@ public record ClusterHealth(
         || issue.cause() == HealthCause.REPLACEMENT_BLOCKED;
   }
 
-  private static String describeNoLeader(ClusterView view, int groupId) {
+  private static String describeNoLeader(
+      ClusterView view, int groupId, @Nullable String failoverAdvice) {
     boolean isEmpty =
         view.listMembers(groupId).stream()
             .map(member -> view.reports().get(member.nodeId()))
             .allMatch(report -> report != null && !hasTerm(report.status().broker()));
-    return isEmpty
+    return isEmpty && failoverAdvice == null
         ? "Group %d has no leader, and its nodes are empty. Unless it is being added, restore it from a backup"
             .formatted(groupId)
-        : "Group " + groupId + " has no leader, and refuses sends" + getAdvice(view, groupId);
+        : "Group "
+            + groupId
+            + " has no leader, and refuses sends"
+            + getAdvice(view, groupId, failoverAdvice);
   }
 
   private static boolean hasTerm(@Nullable ReplicaSummary replica) {
@@ -159,8 +187,21 @@ public record ClusterHealth(
     }
   }
 
-  private static String getAdvice(ClusterView view, int groupId) {
-    return view.lacksMajority(groupId) ? "; " + SurvivorPromotion.getAdvice(groupId) : "";
+  private static String getAdvice(ClusterView view, int groupId, @Nullable String failoverAdvice) {
+    if (failoverAdvice == null) {
+      return view.lacksMajority(groupId) ? "; " + SurvivorPromotion.getAdvice(groupId) : "";
+    }
+    List<NodeRole> roles =
+        view.listMembers(groupId).stream().map(member -> view.getRole(groupId, member)).toList();
+    if (roles.contains(NodeRole.STANDBY)) {
+      return "; it has yet to finish a switchover or failover. Connect the regions, or see 'pomelo cluster standby status'";
+    }
+    if (!view.lacksMajority(groupId)) {
+      return "";
+    }
+    return roles.stream().allMatch(role -> role == NodeRole.DOWN || role == NodeRole.LEARNER)
+        ? "; start its nodes. If they are lost, " + failoverAdvice
+        : "; " + SurvivorPromotion.getAdvice(groupId) + ". Alternatively, " + failoverAdvice;
   }
 
   private static List<HealthIssue> listIssues(NodeMetadata node, ClusterView view) {

@@ -122,11 +122,13 @@ public final class RegionFailover {
             groupId ->
                 new Copy(
                     StandbyStatus.formatGroupId(groupId),
-                    StandbyStatus.findDataTime(listCopies(groupId))
-                        .map(this::limitToFence)
-                        .map(Instant::toString)
-                        .orElse(null)))
+                    findDataTime(groupId).map(Instant::toString).orElse(null)))
         .toList();
+  }
+
+  /** Returns nothing if the region has no copy of the group. */
+  Optional<Instant> findDataTime(int groupId) {
+    return StandbyStatus.findDataTime(listCopies(groupId)).map(this::limitToFence);
   }
 
   /** A fenced region's log goes on, and has nothing that the other acknowledged since the fence. */

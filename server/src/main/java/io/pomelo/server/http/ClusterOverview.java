@@ -34,7 +34,7 @@ record ClusterOverview(
       @Nullable NodeStatus status,
       List<MetricSample> metrics) {}
 
-  static ClusterOverview fromView(ClusterView view, int nodeId) {
+  static ClusterOverview fromView(ClusterView view, ClusterHealth health, int nodeId) {
     List<NodeReport> nodes = new ArrayList<>();
     for (NodeMetadata node : view.plan().topology().nodes()) {
       NodeHealth report = view.reports().get(node.nodeId());
@@ -50,7 +50,7 @@ record ClusterOverview(
     return new ClusterOverview(
         view.plan().clusterId(),
         nodeId,
-        ClusterHealth.evaluateView(view),
+        health,
         nodes,
         Arrays.stream(LatencyHistogram.getBoundsSeconds())
             .filter(Double::isFinite)

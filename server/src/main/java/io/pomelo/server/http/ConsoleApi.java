@@ -36,7 +36,7 @@ final class ConsoleApi {
   }
 
   FullHttpResponse reportHealth(@Nullable Credentials credentials) throws IOException {
-    ClusterHealth health = ClusterHealth.evaluateView(fetchView(credentials));
+    ClusterHealth health = evaluateHealth(fetchView(credentials));
     return HttpResponses.createJson(health)
         .setStatus(
             health.healthy() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE);
@@ -47,8 +47,9 @@ final class ConsoleApi {
       throws IOException {
     // The overview needs no leader, so it must not compete with queries that wait for one.
     if (name.equals("overview")) {
+      ClusterView view = fetchView(credentials);
       return HttpResponses.createJson(
-          ClusterOverview.fromView(fetchView(credentials), config.nodeId()));
+          ClusterOverview.fromView(view, evaluateHealth(view), config.nodeId()));
     }
     if (!queryPermits.tryAcquire()) {
       throw new HttpException(
@@ -71,6 +72,10 @@ final class ConsoleApi {
     } finally {
       queryPermits.release();
     }
+  }
+
+  private ClusterHealth evaluateHealth(ClusterView view) {
+    return ClusterHealth.evaluateRegions(view, List.of(config.clientAddress()));
   }
 
   private ClusterView fetchView(@Nullable Credentials credentials) throws IOException {
