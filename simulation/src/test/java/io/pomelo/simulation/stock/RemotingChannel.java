@@ -35,6 +35,7 @@ public final class RemotingChannel implements Connection.Listener {
   private final Map<Integer, Consumer<Response>> handlersByOpaque = new TreeMap<>();
   private boolean isOpen = true;
   private String responseBody = "";
+  private int clientVersion = RemotingHeader.VERSION_5_5_1;
 
   public RemotingChannel(ClientRuntime runtime, Machine node) {
     this.runtime = runtime;
@@ -44,6 +45,10 @@ public final class RemotingChannel implements Connection.Listener {
 
   public void setResponseBody(String body) {
     responseBody = body;
+  }
+
+  public void setClientVersion(int version) {
+    clientVersion = version;
   }
 
   boolean isOpen() {
@@ -68,13 +73,12 @@ public final class RemotingChannel implements Connection.Listener {
     ByteBuf frame = Unpooled.buffer();
     HeaderFormat.JSON.writeFrame(
         frame,
-        new RemotingHeader(
-            code, RemotingHeader.VERSION_5_5_1, opaque, flags, "", new TreeMap<>(fields)),
+        new RemotingHeader(code, clientVersion, opaque, flags, "", new TreeMap<>(fields)),
         List.of(body.getBytes(UTF_8)));
     connection.send(frame);
   }
 
-  void closeChannel() {
+  public void closeChannel() {
     connection.close();
     onClosed("closed by the client");
   }
