@@ -27,7 +27,7 @@ It passed in a run of its own. The cause of that timeout was not shown.
 | 1 | [remoting-latest-start-skips-waiting-message](bugs/remoting-latest-start-skips-waiting-message.md) | A, remaining | Fixed | `OffsetSequenceTest#startByTimeInAChildPrecedesATransactionOfTheParent` |
 | 1 | [remoting-new-group-skips-successor-messages](bugs/remoting-new-group-skips-successor-messages.md) | A, remaining | Fixed | `OffsetSequenceTest#newGroupReadsAllOfAKeyInAShortChild`. It has no expiry: a key has one start, so none can lie between two |
 | 1 | [remoting-reset-after-split-overlaps-key](bugs/remoting-reset-after-split-overlaps-key.md) | A, remaining | Fixed | `OffsetSequenceTest#memberOfAChildReplaysItsInheritedMessagesAfterAReset` |
-| 1 | [remoting-resumed-consumer-misorders-split-key](bugs/remoting-resumed-consumer-misorders-split-key.md) | A, remaining | Proof | A client without request 307 sends the same lock request with and without an old buffer. Java clients: `OffsetSequenceTest#reconnectedMemberDiscardsItsBufferBeforeItRegainsASplitQueue` |
+| 1 | [remoting-resumed-consumer-misorders-split-key](bugs/remoting-resumed-consumer-misorders-split-key.md) | A | Fixed | A client without request 307 shows an old buffer by its commits: `UnreportedBufferScenarioTest`. Java clients: `OffsetSequenceTest#reconnectedMemberDiscardsItsBufferBeforeItRegainsASplitQueue` |
 | 1 | [remoting-reset-names-removed-queue](bugs/remoting-reset-names-removed-queue.md) | B, remaining | Fixed | `OffsetSequenceTest#resetRewindsAChildInAnotherBrokerGroup` |
 | 2 | [storage-stale-block-served-as-another-message](bugs/storage-stale-block-served-as-another-message.md) | A | Fixed | `TruncatedRecordTest#lostErasureAndLostWriteDoNotExposeARecordOfATruncatedEntry`, with and without a checksum, and `CompactedStoreTest#staleBlockIsNotServedWithoutAChecksumInTheReference`. Its file has the limit for old compacted files |
 | 2 | [broker-invented-timer-handle-accepted](bugs/broker-invented-timer-handle-accepted.md) | A | Fixed | `TimerCancellationTest#inventedHandleIsNotFoundWhileManyHeadersAreRead` (same) |

@@ -11,5 +11,5 @@
   At a connection's first lock of a sealed queue, `LockAdmission` now asks the client for its buffers (request 307), and refuses the lock
   until one behind the group's offset is discarded. That costs a request to the leader and one to the client.
   `OffsetSequenceTest#reconnectedMemberDiscardsItsBufferBeforeItRegainsAFinishedPredecessor` failed without it.
-- **Remaining case, not tried:** A client that does not support request 307 gets that lock.
-- **Since [splits and moves](../remoting-growth.md) replaced seals:** A buffer from before a split still has the children's keys, so `OffsetTracker.admitLock` keeps both checks for a queue that was split. `OffsetSequenceTest#orderlyMemberDiscardsItsBufferBeforeItRegainsASplitQueue` and `#reconnectedMemberDiscardsItsBufferBeforeItRegainsASplitQueue`. The remaining case needs both a reconnection and a client without request 307, which no Java client is: `ClientRemotingProcessor` answers it for every push consumer. For any other, a lock request is the same with and without an old buffer.
+- **Since [splits and moves](../remoting-growth.md) replaced seals:** A buffer from before a split still has the children's keys, so `OffsetTracker.admitLock` keeps both checks for a queue that was split. `OffsetSequenceTest#orderlyMemberDiscardsItsBufferBeforeItRegainsASplitQueue` and `#reconnectedMemberDiscardsItsBufferBeforeItRegainsASplitQueue`.
+- **Without request 307, fixed:** Such a client's lock request is the same with and without an old buffer, but it commits each queue that it has every 5 s. The node sends it the reset, refuses the lock for 6 s, and repeats that while it commits an offset from before the split. `UnreportedBufferScenarioTest` failed without it. The cost is that delay at each new lock of a split queue. A client that also ignores the reset stays refused until it drops the queue. No Java client is affected.

@@ -64,6 +64,9 @@ final class ClientPositions {
     /** When the client has discarded the buffer of a lock that it had lost. */
     OptionalLong discardDeadlineNanos = OptionalLong.empty();
 
+    /** Whether the client awaits the lock, and only its commits can show that it has a buffer. */
+    boolean lacksBufferReport;
+
     /** Whether another holder of the lock may have committed more than this client has handled. */
     boolean isResuming;
 

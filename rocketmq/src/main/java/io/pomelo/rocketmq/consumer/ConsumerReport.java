@@ -10,6 +10,7 @@ import io.pomelo.rocketmq.session.ClientSession;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
@@ -60,7 +61,39 @@ record ConsumerReport(
    */
   static CompletableFuture<Map<MessageQueue, Long>> fetchOffsets(
       ClientSession session, String group, String topic) {
-    return fetchBody(session, group).thenApply(body -> parseOffsets(body, topic));
+    return fetchOffsetsIfSupported(session, group, topic)
+        .thenApply(offsets -> offsets.orElse(Map.of()));
+  }
+
+  /** Like {@link #fetchOffsets}, but distinguishes a client that does not support the request. */
+  static CompletableFuture<Optional<Map<MessageQueue, Long>>> fetchOffsetsIfSupported(
+      ClientSession session, String group, String topic) {
+    return fetchResponse(session, group)
+        .thenApply(
+            response ->
+                response.code() == ResponseCode.REQUEST_CODE_NOT_SUPPORTED
+                        || response.code() == ResponseCode.SERVICE_NOT_AVAILABLE
+                    ? Optional.empty()
+                    : Optional.of(parseOffsets(decodeBody(response), topic)));
+  }
+
+  /**
+   * Returns whether the consumer reports an offset, even 0, in any queue on the topic and broker of
+   * {@code queue}. It fails if the client does not answer.
+   */
+  static CompletableFuture<Boolean> hasOffsetOnBroker(
+      ClientSession session, String group, MessageQueue queue) {
+    return fetchBody(session, group)
+        .thenApply(
+            body ->
+                QUEUE_ENTRY
+                    .matcher(body)
+                    .results()
+                    .anyMatch(
+                        entry ->
+                            entry.group(1).equals(queue.brokerName())
+                                && entry.group(3).equals(queue.topic())
+                                && COMMIT_OFFSET.matcher(entry.group(4)).find()));
   }
 
   /**
@@ -73,6 +106,12 @@ record ConsumerReport(
   }
 
   private static CompletableFuture<String> fetchBody(ClientSession session, String group) {
+    return fetchResponse(session, group).thenApply(ConsumerReport::decodeBody);
+  }
+
+  /** Fails at a timeout of a client that is known to support the request. */
+  private static CompletableFuture<RemotingResponse> fetchResponse(
+      ClientSession session, String group) {
     return requestReport(session, group)
         .thenApply(
             response -> {
@@ -82,7 +121,7 @@ record ConsumerReport(
                     ResponseCode.SERVICE_NOT_AVAILABLE,
                     "the client has not reported the offsets of consumer group '" + group + "'");
               }
-              return decodeBody(response);
+              return response;
             });
   }
 

@@ -10,12 +10,14 @@ import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.connector.cluster.OwnerRequests;
 import io.pomelo.connector.cluster.OwnerRequests.BatchSender;
 import io.pomelo.connector.cluster.OwnerRequests.Routed;
+import io.pomelo.connector.request.Futures;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.InheritedCommit;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
 import io.pomelo.protocol.consumer.CommitOffsetsResponse;
 import io.pomelo.protocol.consumer.CommitSource;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.rocketmq.consumer.ServedOffsets.CommitClaim;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
 import java.time.Duration;
@@ -83,7 +85,13 @@ final class OffsetCommitter {
   }
 
   /** A commit in a queue that was split from that of {@code origin}. */
-  private record ChildReport(Origin origin, LocalQueue child, ServedOffsets.Handled handled) {}
+  private record ChildReport(Origin origin, LocalQueue child, ServedOffsets.Handled handled) {
+    ChildReport limitToProven() {
+      return handled.claim().isProven()
+          ? this
+          : new ChildReport(origin, child, handled.withEmptyRange());
+    }
+  }
 
   private static final class PendingCommits {
     final Map<CommitKey, ChildReport> childCommits = new LinkedHashMap<>();
@@ -233,12 +241,15 @@ final class OffsetCommitter {
     // The parent's commit can let another member lock a child, which must find the child's commit.
     return pending.operations.submitOperation(
         () ->
-            owners
-                .sendToOwners(
-                    childCommits,
-                    ChildReport::child,
-                    sendInParts(
-                        (groupId, part) -> sendChildCommits(group, groupId, part), _ -> false))
+            verifyClaims(childCommits)
+                .thenCompose(
+                    verified ->
+                        owners.sendToOwners(
+                            verified,
+                            ChildReport::child,
+                            sendInParts(
+                                (groupId, part) -> sendChildCommits(group, groupId, part),
+                                _ -> false)))
                 .exceptionally(_ -> List.of())
                 .thenCompose(
                     _ ->
@@ -248,6 +259,25 @@ final class OffsetCommitter {
                             sendInParts(
                                 (groupId, part) -> sendCommits(group, groupId, part), isRequired)))
                 .thenApply(ignored -> ignored.stream().map(Report::origin).toList()));
+  }
+
+  /** Empties each report whose claim is not proven, so that the child repeats its messages. */
+  private CompletableFuture<List<ChildReport>> verifyClaims(List<ChildReport> reports) {
+    Map<CommitClaim, CompletableFuture<?>> readsByClaim = new LinkedHashMap<>();
+    for (ChildReport report : reports) {
+      Origin origin = report.origin();
+      if (!report.handled().claim().isProven()) {
+        readsByClaim.computeIfAbsent(
+            report.handled().claim(),
+            claim ->
+                outages
+                    .callOwner(
+                        origin.queue(), () -> gateway.readOffsets(origin.queue(), origin.group()))
+                    .thenAccept(state -> claim.verifyAgainst(state.offsets().watermark())));
+      }
+    }
+    return Futures.awaitAll(List.copyOf(readsByClaim.values()))
+        .handle((_, _) -> reports.stream().map(ChildReport::limitToProven).toList());
   }
 
   /**

@@ -63,6 +63,9 @@ final class OffsetTracker {
   /** The time in which a client receives a reset request, and discards its buffer. */
   private static final long BUFFER_DISCARD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** Exceeds the 5 s in which a client commits the offset of each queue that it has. */
+  private static final long COMMIT_OBSERVATION_NANOS = TimeUnit.SECONDS.toNanos(6);
+
   private record ResetRecipient(ClientSession session, String group, String topic) {}
 
   private final Gateway gateway;
@@ -110,6 +113,9 @@ final class OffsetTracker {
     position.hasQueried = true;
     position.isResuming = false;
     position.cursor.clearAnswer();
+    if (position.served != null) {
+      position.served.discardBuffer();
+    }
   }
 
   void recordQueryResult(Origin origin, long offset) {
@@ -135,7 +141,26 @@ final class OffsetTracker {
     return position.hasQueried && position.belongsTo(queue);
   }
 
-  Position getRangeQueries(ClientSession session, LocalQueue queue) {
+  /** Returns the connection's last range query if it is later than the pull in {@code position}. */
+  @Nullable Position findNewRangeQuery(ClientSession session, LocalQueue queue, Position position) {
+    Position range = getRangeQueries(session, queue);
+    if (range.requestedNanos.isEmpty() || !range.belongsTo(queue)) {
+      return null;
+    }
+    long queryNanos = range.requestedNanos.getAsLong();
+    return queryNanos - position.requestedNanos.orElse(queryNanos) >= 0 ? range : null;
+  }
+
+  /** A seek discards the buffer, and shows only as a range query if it ends at the pull offset. */
+  private void discardBufferAfterSeek(Origin origin, Position position) {
+    if (position.served != null
+        && !position.isPushConsumer
+        && findNewRangeQuery(origin.session(), origin.queue(), position) != null) {
+      position.served.discardBuffer();
+    }
+  }
+
+  private Position getRangeQueries(ClientSession session, LocalQueue queue) {
     return positions.getPosition(session, NO_GROUP, queue);
   }
 
@@ -150,6 +175,7 @@ final class OffsetTracker {
         position.lockedNanos.isEmpty()
             || nowNanos - position.lockedNanos.getAsLong() > MAX_RENEWAL_INTERVAL_NANOS;
     position.lockedNanos = OptionalLong.of(nowNanos);
+    position.lacksBufferReport = false;
   }
 
   /** Notes that the client has discarded its buffer of {@code queue}. */
@@ -182,19 +208,32 @@ final class OffsetTracker {
                     .thenApply(
                         isOutdated -> {
                           if (isOutdated) {
-                            position.lockedNanos = OptionalLong.empty();
-                            position.discardDeadlineNanos =
-                                OptionalLong.of(gateway.getMonotonicNanos() + BUFFER_DISCARD_NANOS);
-                            moveClient(
+                            requestBufferDiscard(
                                 session, group, queue, Math.max(0, state.offsets().watermark()));
-                            sendReset(session, group, queue);
                           }
                           return !isOutdated;
                         }))
         .exceptionally(_ -> false);
   }
 
-  /** Without the client's report, only this connection's lock shows that it may have a buffer. */
+  private void requestBufferDiscard(
+      ClientSession session, String group, LocalQueue queue, long groupOffset) {
+    Position position = positions.getPosition(session, group, queue);
+    long delayNanos = BUFFER_DISCARD_NANOS;
+    if (position.lacksBufferReport) {
+      position.reportedOffset = -1;
+      delayNanos = COMMIT_OBSERVATION_NANOS;
+    }
+    position.lockedNanos = OptionalLong.empty();
+    position.discardDeadlineNanos = OptionalLong.of(gateway.getMonotonicNanos() + delayNanos);
+    moveClient(session, group, queue, groupOffset);
+    sendReset(session, group, queue);
+  }
+
+  /**
+   * A client that does not support the report is taken to have a buffer, until it has been sent a
+   * reset and has committed no outdated offset since.
+   */
   private CompletableFuture<Boolean> findOutdatedBuffer(
       ClientSession session, String group, LocalQueue queue, GetOffsetsResponse state) {
     long sharedEndOffset =
@@ -208,12 +247,19 @@ final class OffsetTracker {
     if (position.lockedNanos.isPresent()) {
       return CompletableFuture.completedFuture(position.reportedOffset < sharedEndOffset);
     }
-    return ConsumerReport.fetchOffsets(session, group, queue.topic().name())
+    if (position.lacksBufferReport) {
+      return CompletableFuture.completedFuture(
+          position.reportedOffset >= 0 && position.reportedOffset < sharedEndOffset);
+    }
+    return ConsumerReport.fetchOffsetsIfSupported(session, group, queue.topic().name())
         .thenCombine(
             gateway.getOffsetBases().loadBase(queue),
-            (offsets, base) ->
-                offsets.getOrDefault(queue.toMessageQueue(), Long.MAX_VALUE)
-                    < base + sharedEndOffset);
+            (offsets, base) -> {
+              position.lacksBufferReport = offsets.isEmpty();
+              return offsets.isEmpty()
+                  || offsets.get().getOrDefault(queue.toMessageQueue(), Long.MAX_VALUE)
+                      < base + sharedEndOffset;
+            });
   }
 
   private void addPushCommit(Origin origin, Position position, long holderId, long offset) {
@@ -263,6 +309,7 @@ final class OffsetTracker {
     position.isPushConsumer = pull.isFromPushConsumer();
     position.requestedOffset = pull.getOffset();
     HashRange hashRange = pull.getQueue().metadata().hashRange();
+    discardBufferAfterSeek(origin, position);
     if (position.served == null) {
       position.served = new ServedOffsets(hashRange, pull.getOffset());
     }
@@ -554,10 +601,11 @@ final class OffsetTracker {
     if (state instanceof Reset) {
       return false;
     }
+    discardBufferAfterSeek(origin, position);
     ServedOffsets.Handled handled =
         position.served == null || !position.belongsTo(origin.queue())
             ? null
-            : position.served.findHandled(origin.queue().metadata().hashRange(), offset);
+            : position.served.recordCommit(origin.queue().metadata().hashRange(), offset);
     if (handled != null) {
       committer.addChildCommits(origin, handled);
     }

@@ -72,7 +72,10 @@ final class PullResolver {
     State state = tracker.findState(origin);
     boolean isSameQueue = position.belongsTo(pull.getQueue());
     boolean isContinuation = isSameQueue && pull.getOffset() == position.nextOffset;
-    Position range = pull.isFromPushConsumer() ? null : findNewRangeQuery(pull, position);
+    Position range =
+        pull.isFromPushConsumer()
+            ? null
+            : tracker.findNewRangeQuery(pull.getSession(), pull.getQueue(), position);
     History unanswered = position.cursor.getUnanswered();
     History history;
     if (unanswered != null
@@ -102,16 +105,6 @@ final class PullResolver {
     }
     position.queriedOffset = -1;
     return new Arrival(history, isContinuation);
-  }
-
-  /** Returns the connection's last range query if it is later than the previous pull. */
-  private @Nullable Position findNewRangeQuery(Pull pull, Position position) {
-    Position range = tracker.getRangeQueries(pull.getSession(), pull.getQueue());
-    if (range.requestedNanos.isEmpty() || !range.belongsTo(pull.getQueue())) {
-      return null;
-    }
-    long queryNanos = range.requestedNanos.getAsLong();
-    return queryNanos - position.requestedNanos.orElse(queryNanos) >= 0 ? range : null;
   }
 
   /** A lite-pull consumer validates each seek with a range query, and so does a failed one. */

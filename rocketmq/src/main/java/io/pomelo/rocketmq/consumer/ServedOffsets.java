@@ -7,16 +7,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The consecutive offsets of a queue that one connection was served. Those from before a split
- * include the messages of the other children, in which a commit therefore counts too.
+ * include the messages of the other children, in which a commit therefore counts too. That holds
+ * only while the client has kept its buffer.
  */
 final class ServedOffsets {
   /**
    * The client has handled the keys in {@code hashRange} from {@code startOffset} to {@code
-   * endOffset}.
+   * endOffset}, if {@code claim} holds.
    *
    * @param isFinal whether it holds no further message of them
    */
-  record Handled(HashRange hashRange, long startOffset, long endOffset, boolean isFinal) {
+  record Handled(
+      HashRange hashRange, long startOffset, long endOffset, boolean isFinal, CommitClaim claim) {
+    Handled withEmptyRange() {
+      return new Handled(hashRange, startOffset, startOffset, isFinal, claim);
+    }
+
     /** Returns the queues that have these keys in the metadata of {@code parent}. */
     List<LocalQueue> listQueues(LocalQueue parent) {
       return parent.topic().listOpenQueues(hashRange).stream()
@@ -25,10 +31,50 @@ final class ServedOffsets {
     }
   }
 
+  /** The offset up to which the commits of consecutive runs result from the client's own work. */
+  private static final class OwnProgress {
+    long offset;
+
+    OwnProgress(long offset) {
+      this.offset = offset;
+    }
+  }
+
+  /**
+   * The claim that the client has reached a committed offset by handling its buffer. It may instead
+   * have adopted the group's offset, through a query or a reset that another node has answered.
+   */
+  static final class CommitClaim {
+    private final OwnProgress progress;
+    private final long commitOffset;
+    private final long handledEndOffset;
+
+    private CommitClaim(OwnProgress progress, long commitOffset, long handledEndOffset) {
+      this.progress = progress;
+      this.commitOffset = commitOffset;
+      this.handledEndOffset = handledEndOffset;
+    }
+
+    boolean isProven() {
+      return progress.offset >= handledEndOffset;
+    }
+
+    /**
+     * Proves the claim if the group has no higher offset than this connection's proven commits.
+     *
+     * @param groupOffset read after the commit's arrival, and before it is stored
+     */
+    void verifyAgainst(long groupOffset) {
+      if (groupOffset <= progress.offset) {
+        progress.offset = Math.max(progress.offset, commitOffset);
+      }
+    }
+  }
+
   /** The responses of consecutive pulls with one hash range. */
   private static final class Run {
     final HashRange hashRange;
-    final long startOffset;
+    long startOffset;
     long endOffset;
 
     /** The offset after the last delivered message. */
@@ -43,6 +89,7 @@ final class ServedOffsets {
   }
 
   private Run current;
+  private OwnProgress progress;
 
   /**
    * The run that {@link #current} has continued after a split, until its final commit is stored.
@@ -51,6 +98,7 @@ final class ServedOffsets {
 
   ServedOffsets(HashRange hashRange, long offset) {
     current = new Run(hashRange, offset);
+    progress = new OwnProgress(offset);
   }
 
   void recordPull(HashRange hashRange, long offset) {
@@ -59,6 +107,21 @@ final class ServedOffsets {
       beforeSplit = isContinuation && hashRange.end() < current.hashRange.end() ? current : null;
       current = new Run(hashRange, offset);
     }
+    if (!isContinuation) {
+      progress = new OwnProgress(offset);
+    }
+  }
+
+  /**
+   * Notes that the client may have dropped what it was served. The runs are emptied and not
+   * removed, because their final commit lifts the children's fences.
+   */
+  void discardBuffer() {
+    current.startOffset = current.endOffset;
+    if (beforeSplit != null) {
+      beforeSplit.startOffset = beforeSplit.endOffset;
+    }
+    progress = new OwnProgress(current.endOffset);
   }
 
   /**
@@ -76,12 +139,13 @@ final class ServedOffsets {
   }
 
   /**
-   * Returns what a commit of {@code offset} implies for the keys that have left {@code hashRange},
-   * or null.
+   * Notes a commit of {@code offset}, and returns what it implies for the keys that have left
+   * {@code hashRange}, or null.
    */
-  @Nullable Handled findHandled(HashRange hashRange, long offset) {
+  @Nullable Handled recordCommit(HashRange hashRange, long offset) {
     Run run = beforeSplit != null ? beforeSplit : current;
     if (run.hashRange.end() <= hashRange.end() || offset < run.startOffset) {
+      progress.offset = Math.max(progress.offset, offset);
       return null;
     }
     boolean isComplete = offset >= run.deliveredEndOffset;
@@ -92,7 +156,8 @@ final class ServedOffsets {
         new HashRange(firstHash, run.hashRange.end()),
         run.startOffset,
         isComplete ? run.endOffset : offset,
-        isComplete && beforeSplit != null);
+        isComplete && beforeSplit != null,
+        new CommitClaim(progress, offset, Math.min(offset, run.deliveredEndOffset)));
   }
 
   /** Notes that a final commit is stored. */

@@ -2,7 +2,6 @@ package io.pomelo.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.ResolvePullRequest.ConsumerKind;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.simulation.kernel.SeededRandom;
@@ -89,19 +88,16 @@ class ChildCommitScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-regained-parent-skips-child", message = "skipped messages")
   void memberThatRegainsAFinishedParentSkipsNothingInTheChild() {
     regainFinishedParent(MASTER);
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-regained-parent-skips-child", message = "skipped messages")
   void followerThatMissesTheOffsetQuerySkipsNothingInTheChild() {
     regainFinishedParent(FOLLOWER);
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-regained-parent-skips-child", message = "skipped messages")
   void seekToTheEndOfTheParentSkipsNothingInTheChild() {
     Member member = bufferBacklogAndSplit(ConsumerKind.LITE_PULL, MASTER);
 
@@ -127,7 +123,6 @@ class ChildCommitScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-regained-parent-skips-child", message = "skipped messages")
   void randomHandoversOfTheParentSkipNothingInTheChild() {
     LongStream.rangeClosed(1, Long.getLong("scenario.seeds", 12)).forEach(this::runHandovers);
   }

@@ -86,6 +86,25 @@ final class ScriptedRemotingClient {
     checkSuccess(sendRequest(RequestCode.UPDATE_CONSUMER_OFFSET, fields));
   }
 
+  boolean tryLock(String clientId, Subscriber subscriber, int queueNumber) {
+    String body =
+        """
+        {"consumerGroup":"%s","clientId":"%s",\
+        "mqSet":[{"topic":"%s","brokerName":"%s","queueId":%d}]}\
+        """
+            .formatted(
+                subscriber.group(),
+                clientId,
+                subscriber.topic(),
+                subscriber.brokerName(),
+                queueNumber);
+    return checkSuccess(
+            scenario.awaitResult(startRequest(RequestCode.LOCK_BATCH_MQ, Map.of(), body)))
+        .body()
+        .toString(ISO_8859_1)
+        .contains(subscriber.topic());
+  }
+
   Response pullMessages(Subscriber subscriber, int queueNumber, long offset, int maxCount) {
     return scenario.awaitResult(startPull(subscriber, queueNumber, offset, maxCount));
   }

@@ -35,6 +35,7 @@ public final class RemotingChannel implements Connection.Listener {
   private final Map<Integer, Consumer<Response>> handlersByOpaque = new TreeMap<>();
   private boolean isOpen = true;
   private String responseBody = "";
+  private int responseCode = ResponseCode.SUCCESS;
   private int clientVersion = RemotingHeader.VERSION_5_5_1;
 
   public RemotingChannel(ClientRuntime runtime, Machine node) {
@@ -45,6 +46,10 @@ public final class RemotingChannel implements Connection.Listener {
 
   public void setResponseBody(String body) {
     responseBody = body;
+  }
+
+  public void setResponseCode(int code) {
+    responseCode = code;
   }
 
   public void setClientVersion(int version) {
@@ -98,11 +103,7 @@ public final class RemotingChannel implements Connection.Listener {
             .accept(new Response(header.code(), header.fields(), Unpooled.copiedBuffer(frame)));
       } else if (!header.isOneWay()) {
         sendFrame(
-            ResponseCode.SUCCESS,
-            header.opaque(),
-            RemotingHeader.RESPONSE_FLAG,
-            Map.of(),
-            responseBody);
+            responseCode, header.opaque(), RemotingHeader.RESPONSE_FLAG, Map.of(), responseBody);
       }
     }
   }
