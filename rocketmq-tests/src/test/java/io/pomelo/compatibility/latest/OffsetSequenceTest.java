@@ -1649,6 +1649,9 @@ class OffsetSequenceTest extends Scenario {
     for (queueNumber = 0; queueNumber < 2; queueNumber++) {
       queryEndOffset();
     }
+    // The consumer's pull of the parent shows that the queries were its own.
+    queueNumber = 0;
+    assertThat(pullBodies(1)).isEmpty();
 
     queueNumber = 1;
     assertThat(pullBodies(3)).as("first messages of the child").containsExactly("later");

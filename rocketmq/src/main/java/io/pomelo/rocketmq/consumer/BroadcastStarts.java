@@ -30,19 +30,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The query for the end names no group, and tools send it too, so it is answered truthfully. The
  * correction is made to the first pull at that offset, unless the consumer has proved to be new to
- * the whole topic by starting its older queues at their ends too.
+ * the whole topic: it starts its older queues at their ends too, and reports no offset in them.
  *
  * <p>A push consumer keeps the offset of its query across connections. If its first pull on a
  * connection follows no query, the consumer is asked whether the offset is its own, and whether it
  * predates the queue or a restore.
  */
 final class BroadcastStarts {
-  /**
-   * A new push consumer asks for the ends of all queues in one burst, without a pause of this
-   * length.
-   */
-  private static final long MAX_BURST_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   /** The time in which a starting consumer pulls from the older queues. */
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(1);
 
@@ -58,14 +52,20 @@ final class BroadcastStarts {
   /** A search by time includes the timers and commits of the second before, and clocks differ. */
   private static final long SEARCH_MARGIN_MS = 1500;
 
-  /** The queue numbers of a burst of queries, in one topic and count of queues. */
-  private static final class Burst {
-    final BitSet numbers = new BitSet();
-    int numberCount;
-    long lastQueryNanos;
-  }
+  /** The queries for one queue that got one offset, at one count of queues. */
+  private static final class EndQuery {
+    final long offset;
+    final int numberCount;
+    long answeredNanos;
 
-  private record EndQuery(long offset, Burst burst, long answeredNanos) {}
+    /** The queries less the first pulls. If it is negative, a consumer has pulled without one. */
+    int unclaimedCount;
+
+    EndQuery(long offset, int numberCount) {
+      this.offset = offset;
+      this.numberCount = numberCount;
+    }
+  }
 
   private record TopicKey(int topicId, int homeGroupId) {}
 
@@ -74,11 +74,19 @@ final class BroadcastStarts {
     final BitSet numbers = new BitSet();
     int numberCount;
 
-    /** Whether any of them did not follow a query for the end. */
+    /** Whether any of them followed no query for the end, or the consumer reports an offset. */
     boolean hasOwnOffset;
 
+    /** The queries that the others may have followed. Any client of the connection can send one. */
+    final List<EndQuery> claimedQueries = new ArrayList<>();
+
+    /** Completes once {@link #hasOwnOffset} includes the consumer's report. */
+    @Nullable CompletableFuture<Void> reportCheck;
+
     boolean provesNewConsumer() {
-      return !hasOwnOffset && numbers.get(0);
+      return !hasOwnOffset
+          && numbers.get(0)
+          && claimedQueries.stream().allMatch(query -> query.unclaimedCount >= 0);
     }
   }
 
@@ -92,7 +100,6 @@ final class BroadcastStarts {
     final Set<GroupQueue> startedQueues = new HashSet<>();
     final Map<String, CompletableFuture<Set<MessageQueue>>> offsetTablesByGroup = new HashMap<>();
     final Map<String, CompletableFuture<ConsumerReport>> reportsByGroup = new HashMap<>();
-    Burst burst = new Burst();
 
     /** Returns the queue's newest query that got {@code offset}, or else its newest. */
     @Nullable EndQuery findQuery(int number, long offset) {
@@ -100,7 +107,7 @@ final class BroadcastStarts {
       return queries == null
           ? null
           : queries.stream()
-              .filter(query -> query.offset() == offset)
+              .filter(query -> query.offset == offset)
               .findFirst()
               .orElse(queries.getFirst());
     }
@@ -125,21 +132,19 @@ final class BroadcastStarts {
       return;
     }
     long nowNanos = gateway.getMonotonicNanos();
-
-    if (history.burst.numberCount != topic.getNumberCount()
-        || nowNanos - history.burst.lastQueryNanos > MAX_BURST_GAP_NANOS) {
-      history.burst = new Burst();
-      history.burst.numberCount = topic.getNumberCount();
-    }
-    int number = request.getInt("queueId", 0);
-    history.burst.lastQueryNanos = nowNanos;
-    history.burst.numbers.set(number);
     List<EndQuery> queries =
-        history.queriesByNumber.computeIfAbsent(number, _ -> new ArrayList<>(1));
-    queries.removeIf(
-        query ->
-            query.offset() == offset || nowNanos - query.answeredNanos() > MAX_QUERY_AGE_NANOS);
-    queries.addFirst(new EndQuery(offset, history.burst, nowNanos));
+        history.queriesByNumber.computeIfAbsent(
+            request.getInt("queueId", 0), _ -> new ArrayList<>(1));
+    queries.removeIf(query -> nowNanos - query.answeredNanos > MAX_QUERY_AGE_NANOS);
+    EndQuery latest =
+        queries.stream()
+            .filter(query -> query.offset == offset && query.numberCount == topic.getNumberCount())
+            .findFirst()
+            .orElseGet(() -> new EndQuery(offset, topic.getNumberCount()));
+    latest.answeredNanos = nowNanos;
+    latest.unclaimedCount++;
+    queries.removeIf(query -> query.offset == offset);
+    queries.addFirst(latest);
     if (queries.size() > session.getConsumers().size() + MAX_UNDECLARED_CONSUMERS) {
       queries.removeLast();
     }
@@ -185,10 +190,12 @@ final class BroadcastStarts {
     if (!pulls.numbers.get(number)) {
       pulls.numbers.set(number);
       EndQuery query = history.findQuery(number, offset);
-      pulls.hasOwnOffset |=
-          query == null
-              || query.burst().numberCount != pulls.numberCount
-              || query.offset() != offset;
+      if (query != null && query.numberCount == pulls.numberCount && query.offset == offset) {
+        query.unclaimedCount--;
+        pulls.claimedQueries.add(query);
+      } else {
+        pulls.hasOwnOffset = true;
+      }
     }
   }
 
@@ -224,14 +231,33 @@ final class BroadcastStarts {
     }
     BroadcastSplits splits =
         history.splitsByGroup.computeIfAbsent(pull.getGroup(), _ -> new BroadcastSplits(gateway));
-    return splits
-        .loadAncestry(pull)
+    return checkReportedOffsets(history, pull)
+        .thenCompose(_ -> splits.loadAncestry(pull))
         .thenCompose(
             ancestry ->
                 Objects.requireNonNullElseGet(
                         correctFirstPull(request, pull, tracker, history, ancestry),
                         CompletableFuture::allOf)
                     .thenRun(() -> splits.admitPull(pull, ancestry)));
+  }
+
+  /**
+   * A stored offset can equal the end that another client of the connection has queried. The
+   * consumer is asked once, before any response, since it stores the offset of an empty one.
+   */
+  private static CompletableFuture<Void> checkReportedOffsets(History history, Pull pull) {
+    FirstPulls pulls = history.pullsByGroup.get(pull.getGroup());
+    if (pulls == null || pulls.hasOwnOffset) {
+      return CompletableFuture.allOf();
+    }
+    if (pulls.reportCheck == null) {
+      pulls.reportCheck =
+          ConsumerReport.hasOffsetOnBroker(
+                  pull.getSession(), pull.getGroup(), pull.getQueue().toMessageQueue())
+              .exceptionally(_ -> true)
+              .thenAccept(hasOffset -> pulls.hasOwnOffset |= hasOffset);
+    }
+    return pulls.reportCheck;
   }
 
   private @Nullable CompletableFuture<Void> correctFirstPull(
@@ -267,7 +293,7 @@ final class BroadcastStarts {
                   isOwn -> isOwn ? CompletableFuture.allOf() : startChild(history, pull, ancestry))
           : null;
     }
-    if (query == null ? !isPush : query.offset() != pull.getOffset()) {
+    if (query == null ? !isPush : query.offset != pull.getOffset()) {
       return null;
     }
     // Only a clustering consumer reports an offset, and its leader checks that.
@@ -282,7 +308,7 @@ final class BroadcastStarts {
     CompletableFuture<Boolean> keepsOffset =
         query == null
             ? checkOwnOffset(history, pull)
-            : checkNewConsumer(history, query, pull, isPush)
+            : checkNewConsumer(history, pull)
                 .thenApply(isNew -> isNew && !WithheldQueues.mayBeWithheld(queue));
     return keepsOffset
         .exceptionally(_ -> false)
@@ -462,25 +488,18 @@ final class BroadcastStarts {
   }
 
   /** Returns whether the consumer has no offsets in the topic's older queues. */
-  private CompletableFuture<Boolean> checkNewConsumer(
-      History history, EndQuery query, Pull pull, boolean isPush) {
+  private CompletableFuture<Boolean> checkNewConsumer(History history, Pull pull) {
     LocalQueue queue = pull.getQueue();
     if (queue.getNumber() == 0) {
       // The replaced queues were on other brokers, so all consumers get this one until it begins to
       // expire.
       return gateway.readOffsets(queue).thenApply(offsets -> offsets.startOffset() > 0);
     }
-    // Only a push consumer finishes its burst before its first pull.
+    FirstPulls pulls = Objects.requireNonNull(history.pullsByGroup.get(pull.getGroup()));
     CompletableFuture<Boolean> isNewOnBroker =
-        isPush
-            ? CompletableFuture.completedFuture(
-                query.burst().numbers.nextClearBit(0) >= queue.getNumber())
-            : gateway
-                .waitFor(OBSERVATION_TIME)
-                .thenApply(
-                    _ ->
-                        Objects.requireNonNull(history.pullsByGroup.get(pull.getGroup()))
-                            .provesNewConsumer());
+        pulls.hasOwnOffset
+            ? CompletableFuture.completedFuture(false)
+            : gateway.waitFor(OBSERVATION_TIME).thenApply(_ -> pulls.provesNewConsumer());
     LocalTopic topic = gateway.getQueues().getTopicOf(queue);
     LocalQueue first = topic.findQueue(0);
     return first != null && topic.mayBeReplacement(first)

@@ -3,7 +3,6 @@ package io.pomelo.simulation.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.ResolvePullRequest.ConsumerKind;
 import io.pomelo.rocketmq.remoting.RequestCode;
@@ -45,21 +44,18 @@ class BroadcastNeighborScenarioTest {
   private int startCount;
 
   @Test
-  @ExpectedFailure(bug = "remoting-broadcast-neighbor-skips-child", message = "skips the child")
   void newConsumerDoesNotMakeItsNeighborSkipAChild() {
     splitTopic(1);
     checkStart(new Start(ConsumerKind.PUSH, 3, true, Neighbor.NEW_CONSUMER));
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-broadcast-neighbor-skips-child", message = "skips the child")
   void consumerAtTheEndOfTheParentSkipsNoChildAfterAQueryOfALagGauge() {
     splitTopic(1);
     checkStart(new Start(ConsumerKind.PUSH, INHERITED_COUNT, true, Neighbor.LAG_GAUGE));
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-broadcast-neighbor-skips-child", message = "skips the child")
   void consumerThatReportsNoOffsetsSkipsNoChildBesideANewConsumer() {
     splitTopic(1);
     checkStart(new Start(ConsumerKind.LITE_PULL, INHERITED_COUNT, false, Neighbor.NEW_CONSUMER));
@@ -73,7 +69,6 @@ class BroadcastNeighborScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-broadcast-neighbor-skips-child", message = "skips the child")
   void randomStartsSkipOnlyMessagesThatPrecedeTheConsumer() {
     LongStream.rangeClosed(1, Long.getLong("scenario.seeds", 2)).forEach(this::runStarts);
   }
