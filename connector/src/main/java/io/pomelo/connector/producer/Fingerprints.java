@@ -73,6 +73,11 @@ public final class Fingerprints {
         computeHash(fields, message.getBody()), KeyHash.hashKey(sender.getBytes(UTF_8)), requestId);
   }
 
+  /** Returns the id of the sends of one client to the key or queue that {@code scope} names. */
+  static long hashOrderScope(long clientId, String scope) {
+    return clientId ^ KeyHash.hashKey(scope.getBytes(UTF_8));
+  }
+
   /** Remembers recent results, because each send hashes the same fields of its client. */
   public static long hashFields(String... fields) {
     List<String> fieldList = List.of(fields);

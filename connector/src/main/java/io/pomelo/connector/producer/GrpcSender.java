@@ -5,7 +5,9 @@ import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
 import io.pomelo.protocol.producer.AttemptIdentity;
 import io.pomelo.protocol.producer.SendAttempt;
+import io.pomelo.protocol.producer.SendAttempt.Timing;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a gRPC call shows about its sender.
@@ -33,15 +35,10 @@ public record GrpcSender(
   public StockMessage convertMessage(
       String topic, RocketMqMessage message, long dueTimeMs, boolean isTransactional) {
     long bornAtMs = message.getEnvelope().bornAtMs();
-    SendAttempt.Timing timing = null;
-    if (hasAttemptTimes(language) && bornAtMs > SendAge.NO_BORN_TIME && !clientId.isEmpty()) {
-      timing =
-          new SendAttempt.Timing(
-              Fingerprints.hashFields(principalName, clientId),
-              Fingerprints.hashFields(address.formatHex()),
-              0,
-              Math.clamp(timeoutMs, (int) SendAge.MAX_AGE_MS, Integer.MAX_VALUE));
-    }
+    Timing timing =
+        bornAtMs > SendAge.NO_BORN_TIME && !clientId.isEmpty()
+            ? describeTiming(topic, message.getProperty(MessageProperties.SHARDING_KEY))
+            : null;
     UUID callId =
         clientId.isEmpty() || isNodeJs(language)
             ? null
@@ -68,5 +65,26 @@ public record GrpcSender(
         messageId,
         isTransactional,
         identity != null && MessageIdAge.isRetry(messageId, bornAtMs));
+  }
+
+  /**
+   * A proxy can end a call before its timeout, so a send with an {@code orderKey} is also checked
+   * against its key's later ones. That check only causes a probe, and thus suits any born time.
+   */
+  private @Nullable Timing describeTiming(String topic, String orderKey) {
+    if (orderKey.isEmpty() && !hasAttemptTimes(language)) {
+      return null;
+    }
+    long senderId = Fingerprints.hashFields(principalName, clientId);
+    return new Timing(
+        senderId,
+        Fingerprints.hashFields(address.formatHex()),
+        0,
+        hasAttemptTimes(language)
+            ? Math.clamp(timeoutMs, (int) SendAge.MAX_AGE_MS, Integer.MAX_VALUE)
+            : Integer.MAX_VALUE,
+        orderKey.isEmpty()
+            ? Timing.NO_ORDER_SCOPE
+            : Fingerprints.hashOrderScope(senderId, topic + " key " + orderKey));
   }
 }

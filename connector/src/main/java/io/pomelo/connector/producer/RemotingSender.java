@@ -1,14 +1,11 @@
 package io.pomelo.connector.producer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.pomelo.client.Message;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.connector.message.DueTimes;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
-import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.protocol.producer.SendAttempt.Timing;
 import io.pomelo.protocol.producer.SendAttempt.Tracking;
@@ -144,6 +141,6 @@ public record RemotingSender(
         SendAge.ATTEMPT_TIMEOUT_MS,
         orderKey.isEmpty() && message.isTransactional()
             ? Timing.NO_ORDER_SCOPE
-            : clientId ^ KeyHash.hashKey(orderScope.getBytes(UTF_8)));
+            : Fingerprints.hashOrderScope(clientId, orderScope));
   }
 }

@@ -2,7 +2,6 @@ package io.pomelo.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.kernel.SeededRandom;
@@ -30,7 +29,6 @@ class AbandonedGrpcSendScenarioTest {
   private String clientKind;
 
   @Test
-  @ExpectedFailure(bug = "grpc-failed-send-stored-behind-successor", message = "order of")
   void abandonedSendIsNotStoredBehindItsSuccessor() {
     for (String kind : CLIENT_KINDS) {
       startCluster(1, kind);
@@ -56,7 +54,6 @@ class AbandonedGrpcSendScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "grpc-failed-send-stored-behind-successor", message = "order of")
   void randomlyAbandonedSendsKeepTheOrderOfTheirKey() {
     LongStream.rangeClosed(1, Long.getLong("scenario.seeds", 3)).forEach(this::runSends);
   }

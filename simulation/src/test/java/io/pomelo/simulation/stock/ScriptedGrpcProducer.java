@@ -59,9 +59,10 @@ public final class ScriptedGrpcProducer {
             body.getBytes(UTF_8));
     StockFrame send =
         new StockFrame.Send(0, ClientKind.valueOf(clientKind), clientKind, 0, message);
-    return CompletableFuture.supplyAsync(
-            () -> {
-              StockChannel channel = new StockChannel(runtime, codec, node, (_, _) -> {});
+    return CompletableFuture.completedFuture(node)
+        .thenComposeAsync(
+            target -> {
+              StockChannel channel = new StockChannel(runtime, codec, target, (_, _) -> {});
               channel.stallWrites(transitTime);
               var response = channel.sendRequest(0, send);
               if (isAbandoned) {
@@ -70,7 +71,6 @@ public final class ScriptedGrpcProducer {
               return response;
             },
             runtime)
-        .thenCompose(response -> response)
         .thenApply(response -> response.isPresent() && response.get().failure() == null);
   }
 }
