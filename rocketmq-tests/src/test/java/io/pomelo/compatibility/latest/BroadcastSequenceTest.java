@@ -11,10 +11,14 @@ import io.pomelo.compatibility.TestCluster;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.apache.rocketmq.common.message.MessageDecoder;
 import org.apache.rocketmq.remoting.protocol.RemotingCommand;
 import org.apache.rocketmq.remoting.protocol.RequestCode;
 import org.apache.rocketmq.remoting.protocol.ResponseCode;
@@ -33,6 +37,7 @@ class BroadcastSequenceTest extends Scenario {
   private static final Map<String, ?> PULL_CONSUMER_FIELDS =
       Map.of("sysFlag", 4, "subscription", "*");
 
+  private final List<String> sentBodies = new ArrayList<>();
   private LocalCluster cluster;
   private PomeloClient client;
 
@@ -61,6 +66,11 @@ class BroadcastSequenceTest extends Scenario {
     fillQueue(1);
     fillQueue(2);
     fillQueue(3);
+    awaitAssertion(
+        () ->
+            assertThat(readAllBodies())
+                .as("messages of all queues")
+                .containsExactlyInAnyOrderElementsOf(sentBodies));
 
     // This consumer has an offset in queue 0 only.
     RawClient consumer = connectConsumer(0);
@@ -84,15 +94,33 @@ class BroadcastSequenceTest extends Scenario {
         RawClient observer = connectToGroup(0)) {
       awaitAssertion(
           () -> {
+            String body = createName("missed");
             producer.send(
                 Message.builder(topic)
                     .key(createName("key"))
-                    .body("missed")
+                    .body(body)
                     .deliverAt(Instant.now().minusSeconds(3000))
                     .build());
+            sentBodies.add(body);
             assertThat(hasMessage(observer, number, PULL_CONSUMER_FIELDS)).isTrue();
           });
     }
+  }
+
+  private List<String> readAllBodies() throws Exception {
+    List<String> bodies = new ArrayList<>();
+    try (RawClient observer = connectToGroup(0)) {
+      for (int number = 0; number < 4; number++) {
+        for (long offset = 0; offset < queryEnd(observer, number); ) {
+          RemotingCommand response = pullQueue(observer, number, offset, PULL_CONSUMER_FIELDS);
+          if (response.getCode() == ResponseCode.SUCCESS) {
+            bodies.addAll(getBodies(MessageDecoder.decodes(ByteBuffer.wrap(response.getBody()))));
+          }
+          offset = Long.parseLong(response.getExtFields().get("nextBeginOffset"));
+        }
+      }
+    }
+    return bodies;
   }
 
   private RawClient connectToGroup(int groupId) throws Exception {
