@@ -17,7 +17,7 @@ a step of a move: `OwnerRequests` sends each request to the owner and repeats it
 The owners' nodes are slaves in the route, with ids from 100 × (group + 1), to which `PullBalancer` sends busy push consumers.
 
 Two brokers share a master after a group's removal. Java clients state `bname` from 4.9.5 (checked in the sources of 4.9.4, 4.9.5, 4.9.8 and 5.5.1). Nothing else in a request
-tells the two apart, so a request without it is refused if it is ambiguous. Merging the names for such clients was rejected: members of different versions would disagree on the queues.
+tells the two apart, so a request without it is refused if [a route of any age](bugs/remoting-old-client-reads-other-brokers-queue.md) makes it ambiguous. Merging the names for such clients was rejected: members of different versions would disagree on the queues.
 
 A send-back has only a log position. Record ids leave no bits for the group, so the node tries each owner and compares the unique key. If none matches,
 the client sends the copy itself. A transaction's `queueOffset` now always names its group, because the decision can go to another group's node.
@@ -34,7 +34,7 @@ Routes [announce](bugs/remoting-timers-late-after-rebalance.md#design-announce-t
 | Consumer | Rule | Why not otherwise |
 |---|---|---|
 | Any | A pull is served for one hash range. Fetches name it, a tail is verified after it joins the stream, and a split ends a waiting pull | A filtered response that counted as unfiltered would skip a child's messages |
-| Clustering | `ServedOffsets` knows the unfiltered run of a connection. A commit within it is sent for each child first, and counts if the child's watermark has reached the run's start | Only the connector knows where filtering began. Without the state, the children repeat messages |
+| Clustering | `ServedOffsets` knows the unfiltered run of a connection. A commit within it is sent for each child first, and counts if the child's watermark has reached the run's start, and the client [has not adopted the offset](bugs/remoting-regained-parent-skips-child.md) | Only the connector knows where filtering began. Without the state, the children repeat messages |
 | Orderly | The commit that ends the run lifts the children's fence | The broker's own rule waits until the parent's whole backlog is consumed |
 | Broadcast | The parent passes no offset below the split until all children are started. A child starts at min(parent's offset, split offset), once the parent's buffer is below that | Offset 0 replays the whole retention. The parent's offset without the wait skips messages after a restart. A replicated low-water mark needs a command and a write to another group |
 
@@ -55,7 +55,7 @@ Routes [announce](bugs/remoting-timers-late-after-rebalance.md#design-announce-t
 
 ## What remains, in order
 
-1. The redirect to another group's followers, and the refusal of a request without a broker name, have no test. Consumers are not in the simulator.
+1. The redirect to another group's followers has no test.
 2. A pull below a split offset reads only as many offsets as it wants messages, so a narrow child's backlog takes more pulls.
 3. All sends to a broker pass its master, wherever its queues are. A master for each client host among the owners would spread them.
 4. Sealed queues still appear in `LocalTopic`, `WithheldQueues`, `PullService.computeWait` and `SharedFilters`, for as long as a cluster has unconverted ones. `MARK_NEW_CONSUMER` and `CHECK_NEW_CONSUMER` serve only nodes of 0.3.

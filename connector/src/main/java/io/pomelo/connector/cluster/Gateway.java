@@ -47,6 +47,11 @@ public final class Gateway {
   private final TopicNamespaces namespaces = new TopicNamespaces(this);
   private final OffsetBases offsetBases = new OffsetBases(this);
 
+  /** The refresh at the first connection after {@link #metadataRefresh} has stopped. */
+  private CompletableFuture<Void> firstRefresh = CompletableFuture.allOf();
+
+  private boolean isIdle = true;
+
   /** {@code storeHost} is the address of this node's RocketMQ port. */
   public Gateway(
       ClusterClient cluster,
@@ -70,6 +75,7 @@ public final class Gateway {
               cluster.getMetadataCache().requestRefresh();
               clockPoller.startPoll();
               boolean isInUse = hasClients.getAsBoolean();
+              isIdle = !isInUse;
               // Otherwise the queues of deleted topics would stay until the next request.
               if (isInUse) {
                 queues.discardOutdatedEntries();
@@ -86,6 +92,10 @@ public final class Gateway {
    */
   public void startMetadataRefresh() {
     metadataRefresh.ensureScheduled();
+    if (isIdle) {
+      isIdle = false;
+      firstRefresh = refreshMetadata();
+    }
     var _ = clockPoller.awaitFirstPoll();
   }
 
@@ -224,14 +234,18 @@ public final class Gateway {
    * {@code number}. A client can have a newer route than this node.
    */
   public CompletableFuture<LocalTopic> loadTopic(String name, String brokerName, long number) {
-    return loadMetadataWithTopic(name)
-        .thenCompose(
-            _ -> {
-              LocalTopic topic = queues.getTopic(name, brokerName);
-              return number < topic.getNumberCount()
-                  ? CompletableFuture.completedFuture(topic)
-                  : loadLatestMetadata().thenApply(_ -> queues.getTopic(name, brokerName));
-            });
+    // An idle node's metadata is up to 10 s old, and may lack a broker that the node now serves.
+    CompletableFuture<?> lookup =
+        brokerName.isEmpty() && !firstRefresh.isDone()
+            ? refreshMetadata().thenCompose(_ -> loadMetadataWithTopic(name))
+            : loadMetadataWithTopic(name);
+    return lookup.thenCompose(
+        _ -> {
+          LocalTopic topic = queues.getTopic(name, brokerName);
+          return number < topic.getNumberCount()
+              ? CompletableFuture.completedFuture(topic)
+              : loadLatestMetadata().thenApply(_ -> queues.getTopic(name, brokerName));
+        });
   }
 
   /**

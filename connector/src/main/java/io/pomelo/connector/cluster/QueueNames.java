@@ -8,6 +8,7 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,14 +16,21 @@ import org.jspecify.annotations.Nullable;
  * topic name throws TOPIC_NOT_FOUND if that lacks the topic.
  */
 public final class QueueNames {
+  /**
+   * @param routedHomeIds the brokers that a route of any age can lead to this node; at least one
+   */
   private record TopicEntry(
-      TopicMetadata topic, List<Integer> servedHomeIds, Map<Integer, LocalTopic> topicsByHomeId) {}
+      TopicMetadata topic,
+      List<Integer> servedHomeIds,
+      List<Integer> routedHomeIds,
+      Map<Integer, LocalTopic> topicsByHomeId) {}
 
   private final MetadataCache metadataCache;
   private final int groupId;
   private final Map<String, TopicEntry> entriesByName = new HashMap<>();
   private ClusterMetadata metadata = ClusterMetadata.EMPTY;
   private @Nullable List<Integer> ownerGroupIds;
+  private @Nullable BrokerSubstitutions substitutions;
 
   QueueNames(MetadataCache metadataCache, int groupId) {
     this.metadataCache = metadataCache;
@@ -31,18 +39,18 @@ public final class QueueNames {
 
   /**
    * Returns the topic's queues on the broker that a request names. Without a name, as from a Java
-   * client before 4.9.5, that is the one whose route leads to this node.
+   * client before 4.9.5, that is the only one whose route leads, or has led, to this node.
    */
   public LocalTopic getTopic(String name, String brokerName) {
     int homeGroupId = BrokerNames.parseName(brokerName);
     if (homeGroupId != BrokerNames.NO_GROUP) {
       return getTopic(name, homeGroupId);
     }
-    List<Integer> homeIds = getEntry(name).servedHomeIds();
+    List<Integer> homeIds = getEntry(name).routedHomeIds();
     if (homeIds.size() > 1) {
       throw new RefusalException(
           RefusalException.Reason.INVALID_PARAMETER,
-          "the request names no broker, but this node serves topic '%s' as %s since a broker group's removal; use client 4.9.5 or later"
+          "the request names no broker, but this node serves or has served topic '%s' as %s since a broker group's removal; use client 4.9.5 or later"
               .formatted(name, homeIds.stream().map(BrokerNames::formatName).toList()));
     }
     return getTopic(name, homeIds.getFirst());
@@ -96,6 +104,14 @@ public final class QueueNames {
     return ownerGroupIds;
   }
 
+  BrokerSubstitutions getSubstitutions() {
+    discardOutdatedEntries();
+    if (substitutions == null) {
+      substitutions = new BrokerSubstitutions(metadata);
+    }
+    return substitutions;
+  }
+
   /** An applied move changes the metadata without changing its version. */
   void discardOutdatedEntries() {
     if (!isSameInstance(metadata, metadataCache.getMetadata())) {
@@ -107,6 +123,7 @@ public final class QueueNames {
   void discardEntries() {
     entriesByName.clear();
     ownerGroupIds = null;
+    substitutions = null;
   }
 
   private TopicEntry getEntry(String name) {
@@ -114,18 +131,30 @@ public final class QueueNames {
     TopicEntry entry = entriesByName.get(name);
     if (entry == null) {
       TopicMetadata topic = metadata.getTopic(name);
-      List<Integer> homeIds =
-          topic.listAllRanges().stream()
-              .map(QueueRange::homeGroupId)
-              .distinct()
-              .filter(homeId -> BrokerNames.selectServingGroup(metadata, homeId) == groupId)
-              .sorted()
-              .toList();
+      IntPredicate isServed = homeId -> BrokerNames.selectServingGroup(metadata, homeId) == groupId;
+      IntPredicate wasServed =
+          homeId -> homeId == groupId || getSubstitutions().containsPair(homeId, groupId);
       entry =
-          new TopicEntry(topic, homeIds.isEmpty() ? List.of(groupId) : homeIds, new HashMap<>());
+          new TopicEntry(
+              topic,
+              listHomeIds(topic, isServed),
+              listHomeIds(topic, isServed.or(wasServed)),
+              new HashMap<>());
       entriesByName.put(name, entry);
     }
     return entry;
+  }
+
+  /** Returns the topic's home groups that match {@code filter}, or else this node's group. */
+  private List<Integer> listHomeIds(TopicMetadata topic, IntPredicate filter) {
+    List<Integer> homeIds =
+        topic.listAllRanges().stream()
+            .map(QueueRange::homeGroupId)
+            .distinct()
+            .filter(filter::test)
+            .sorted()
+            .toList();
+    return homeIds.isEmpty() ? List.of(groupId) : homeIds;
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing the contents would visit every range.

@@ -3,6 +3,7 @@ package io.pomelo.rocketmq.cluster;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.connector.cluster.BrokerDirectory;
 import io.pomelo.connector.cluster.BrokerNames;
+import io.pomelo.connector.cluster.BrokerSubstitutions;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.RetryTopicWait;
 import io.pomelo.protocol.TopicNames;
@@ -124,7 +125,12 @@ public final class RouteService {
                 Math::max);
             writableCounts.merge(range.homeGroupId(), range.isSealed() ? 0 : endNumber, Math::max);
           }
+          CompletableFuture<?> substitutions =
+              namesBroker
+                  ? CompletableFuture.allOf()
+                  : BrokerSubstitutions.recordRoute(gateway, topic, queueCounts.keySet());
           return createRoute(queueCounts, writableCounts, client, namesBroker)
+              .thenCombine(substitutions, (route, _) -> route)
               .thenApply(
                   route -> {
                     routeListener.accept(connection, metadata.getTopic(topic));

@@ -3,7 +3,6 @@ package io.pomelo.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.connector.cluster.BrokerNames;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.ResolvePullRequest.ConsumerKind;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupStatus;
@@ -36,7 +35,6 @@ class StaleRouteScenarioTest {
   private ScriptedRemotingClient nameServer;
 
   @Test
-  @ExpectedFailure(bug = "remoting-old-client-reads-other-brokers-queue", message = "messages of")
   void formerSubstituteServesNoOtherQueue() {
     startTopic(1);
     removeGroup(3);
@@ -49,7 +47,6 @@ class StaleRouteScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-old-client-reads-other-brokers-queue", message = "messages of")
   void idleSubstituteServesNoOtherQueueFromItsOutdatedMetadata() {
     startTopic(1);
     connections.forEach(client -> client.channel.closeChannel());
@@ -77,7 +74,6 @@ class StaleRouteScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-old-client-reads-other-brokers-queue", message = "messages of")
   void routesOfAnyAgeLeadToNoOtherQueue() {
     LongStream.rangeClosed(1, Long.getLong("scenario.seeds", 4)).forEach(this::runRemovals);
   }
