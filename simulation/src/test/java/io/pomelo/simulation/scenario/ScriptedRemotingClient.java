@@ -53,23 +53,9 @@ final class ScriptedRemotingClient {
   }
 
   void sendHeartbeat(String clientId, String messageModel, List<Subscriber> subscribers) {
-    String entry =
-        """
-        {"groupName":"%s","consumeType":"%s","messageModel":"%s",\
-        "consumeFromWhere":"CONSUME_FROM_LAST_OFFSET",\
-        "subscriptionDataSet":[{"topic":"%s","subString":"*"}]}\
-        """;
     String entries =
         subscribers.stream()
-            .map(
-                subscriber ->
-                    entry.formatted(
-                        subscriber.group(),
-                        subscriber.kind() == ConsumerKind.PUSH
-                            ? "CONSUME_PASSIVELY"
-                            : "CONSUME_ACTIVELY",
-                        messageModel,
-                        subscriber.topic()))
+            .map(subscriber -> formatConsumerData(subscriber, messageModel))
             .collect(Collectors.joining(","));
     String body = "{\"clientID\":\"%s\",\"consumerDataSet\":[%s]}".formatted(clientId, entries);
     checkSuccess(scenario.awaitResult(startRequest(RequestCode.HEART_BEAT, Map.of(), body)));
@@ -135,6 +121,19 @@ final class ScriptedRemotingClient {
         .execute(
             () -> channel.sendRequest(code.getCode(), opaque, fields, body, response::complete));
     return response;
+  }
+
+  private static String formatConsumerData(Subscriber subscriber, String messageModel) {
+    return """
+    {"groupName":"%s","consumeType":"%s","messageModel":"%s",\
+    "consumeFromWhere":"CONSUME_FROM_LAST_OFFSET",\
+    "subscriptionDataSet":[{"topic":"%s","subString":"*"}]}\
+    """
+        .formatted(
+            subscriber.group(),
+            subscriber.kind() == ConsumerKind.PUSH ? "CONSUME_PASSIVELY" : "CONSUME_ACTIVELY",
+            messageModel,
+            subscriber.topic());
   }
 
   private static Response checkSuccess(Response response) {

@@ -84,7 +84,7 @@ class StaleRouteScenarioTest {
     List<Integer> removableIds = new ArrayList<>(List.of(1, 2, 3));
     List<List<Integer>> routes = new ArrayList<>();
     while (removableIds.size() > 1) {
-      removeGroup(removableIds.remove(random.nextInt(removableIds.size())));
+      removeGroup(removableIds.remove(/* index */ random.nextInt(removableIds.size())));
       routes.forEach(this::checkRoute);
       routes.add(queryRoute(RemotingHeader.VERSION_4_9_3));
       checkRoute(routes.getLast());
