@@ -29,6 +29,8 @@
   `InterruptedException`. So an interrupt sends no byte. History 1: a thread sends A, is interrupted, and sends B through another node, which overtakes A. History 2: two threads
   send A and B. The nodes get the same requests and probe answers in both. The first needs A refused; refusing it in the second fails a valid send without any fault, and no
   node can tell them apart. The application of the first has no result for A, and can avoid the case by not interrupting a send.
+- **Tried for the interrupted send:** refusing every overtaken send with a retryable code. Without any fault, a 5.5.1 producer with eight concurrent sends of one key and two broker groups
+  then failed 412 of 1,000 asynchronous sends, which the client does not repeat, and 2 of 1,000 synchronous ones (one run). It was reverted.
 - **Proof for a timeout without a close:** `invokeSync` closes the channel only with `clientCloseSocketIfTimeout`, and only if over 0.1 s or over a quarter of the attempt's time was left
   once it had connected. Otherwise the same two histories apply.
 - **A shared producer, fixed:** twelve threads shared one producer with a timeout of 3 s, none was interrupted, and a leader was paused. One key was stored
