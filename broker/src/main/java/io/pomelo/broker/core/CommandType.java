@@ -125,6 +125,9 @@ public final class CommandType {
   /** The body is an i32 queue id, the HistorySource of its remote prefix, and a MessagePage. */
   public static final int IMPORT_HISTORY = 115;
 
+  /** The body is a SharedPage, and the HistorySource of each member. It needs format version 5. */
+  public static final int IMPORT_SHARED_HISTORY = 155;
+
   /** The body is a list of a HistoryId, the first offset to keep, and its visible position. */
   public static final int RELEASE_HISTORY = 116;
 

@@ -6,6 +6,7 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.RemoteHistory;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
@@ -15,11 +16,13 @@ import io.pomelo.protocol.history.HistorySource;
 import io.pomelo.protocol.history.MessagePage;
 import io.pomelo.protocol.history.ReadHistoryIndexRequest;
 import io.pomelo.protocol.history.ReadHistoryMessagesRequest;
+import io.pomelo.protocol.history.SharedHistory;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.log.ReadCallback;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -93,6 +96,45 @@ public final class HistoryClient implements RemoteHistory {
         onFailure);
   }
 
+  /** Passes {@link SharedHistory#NONE} also for a source that is removed, or of release 0.4.0. */
+  void readSharedHistory(
+      HistorySource source,
+      SharedHistory.Query query,
+      Consumer<SharedHistory> onRead,
+      Consumer<IOException> onFailure) {
+    sendRequest(
+        source,
+        FrameType.READ_HISTORY_MESSAGES,
+        new ReadHistoryMessagesRequest(source, 0, List.of(), query),
+        body -> {
+          SharedHistory history = SharedHistory.decode(body);
+          if (isIntact(history.page())) {
+            onRead.accept(history);
+          } else {
+            onFailure.accept(createFailure(source, "a record's checksum does not match"));
+          }
+        },
+        failure -> {
+          if (failure instanceof HistoryLostException
+              || (failure.getCause() instanceof PomeloException refusal
+                  && (refusal.getErrorCode() == ErrorCode.INVALID_ARGUMENT
+                      || refusal.getErrorCode() == ErrorCode.MESSAGE_NOT_FOUND))) {
+            onRead.accept(SharedHistory.NONE);
+          } else {
+            onFailure.accept(failure);
+          }
+        });
+  }
+
+  private static boolean isIntact(MessagePage page) {
+    List<Integer> indexes = new ArrayList<>();
+    page.visitMessages((_, index) -> indexes.add(index));
+    ByteBuf records = page.messages();
+    return indexes.stream()
+        .allMatch(
+            index -> MessageRecord.isIntact(records, index, MessageRecord.getSize(records, index)));
+  }
+
   private void sendRequest(
       HistorySource source,
       FrameType type,
@@ -122,7 +164,9 @@ public final class HistoryClient implements RemoteHistory {
 
               @Override
               public void onFailure(ErrorCode errorCode, ErrorResponse error) {
-                onFailure.accept(createFailure(source, errorCode + ": " + error.message()));
+                IOException failure = createFailure(source, errorCode + ": " + error.message());
+                failure.initCause(new PomeloException(errorCode, error.message()));
+                onFailure.accept(failure);
               }
             });
   }
@@ -155,7 +199,7 @@ public final class HistoryClient implements RemoteHistory {
           source,
           FrameType.READ_HISTORY_MESSAGES,
           new ReadHistoryMessagesRequest(
-              source, targetQueueId, offsets.subList(recordCount, endIndex)),
+              source, targetQueueId, offsets.subList(recordCount, endIndex), null),
           body -> addPage(MessagePage.decode(body)),
           callback::onFailure);
     }

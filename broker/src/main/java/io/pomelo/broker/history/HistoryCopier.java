@@ -3,9 +3,12 @@ package io.pomelo.broker.history;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.history.HistorySource;
 import io.pomelo.protocol.history.MessagePage;
+import io.pomelo.protocol.history.SharedHistory;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.Shard;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -50,10 +53,12 @@ final class HistoryCopier {
   private static final long LOSS_CHECK_INTERVAL_MS = 5000;
 
   private static final long MAX_APPLY_LAG_BYTES = 4 << 20;
+  private static final int NO_GROUP = -1;
 
   private final BrokerContext context;
   private final QueueTable queues;
   private final PageReader reader;
+  private final HistoryClient client;
   private final BooleanSupplier isShortOfSpace;
   private final BooleanSupplier isBusy;
   private final BooleanSupplier hasArchive;
@@ -78,6 +83,7 @@ final class HistoryCopier {
     this.context = context;
     this.queues = queues;
     this.reader = reader;
+    client = new HistoryClient(context, queues::getMetadata);
     this.isShortOfSpace = isShortOfSpace;
     this.isBusy = isBusy;
     lastPollMs = context.clock().getMonotonicMs();
@@ -131,6 +137,12 @@ final class HistoryCopier {
             .allMatch(group -> group == null || group.isActive());
   }
 
+  /** Returns whether the next offsets are from before the split that has opened the queue. */
+  private boolean mayShareIndex(int queueId, IndexPart.Remote remote) {
+    return context.log().getFormatVersion() >= FormatVersion.V5
+        && remote.startOffset() < queues.getEpochs().getAncestry(queueId).inheritedEndOffset();
+  }
+
   /** Takes the queues in turn, so that an unavailable source delays no other. */
   private int selectQueue() {
     // Given-up queues have negative ids. Their owners copy through them.
@@ -156,9 +168,11 @@ final class HistoryCopier {
     private long commandPosition;
     private long retryAtMs = Long.MIN_VALUE;
 
+    /** The source of the last page, if that may be one of several queues. */
+    private int sharedGroupId = NO_GROUP;
+
     void poll() {
-      if (isReading
-          || context.dispatcher().getCommandPosition() < commandPosition
+      if (hasPageInFlight()
           || context.clock().getMonotonicMs() < retryAtMs
           || context.clock().getMonotonicNanos() - nextReadNanos < 0
           || context.log().getApplyLagBytes() > MAX_APPLY_LAG_BYTES) {
@@ -171,8 +185,63 @@ final class HistoryCopier {
       IndexPart.Remote remote = queues.getIndexStore().getLayout(queueId).findRemotePart();
       if (remote == null) {
         pauseLane();
-      } else {
+        return;
+      }
+      isCheckingOnly = staysInSource(queueId, remote.source());
+      if (isCheckingOnly || isPaused() || !mayShareIndex(queueId, remote)) {
         readPage(remote);
+      } else if (lanes.stream()
+          // Otherwise two lanes would copy the same page for two siblings.
+          .noneMatch(
+              lane -> lane.sharedGroupId == remote.source().groupId() && lane.hasPageInFlight())) {
+        readSharedPage(remote);
+      }
+    }
+
+    private boolean hasPageInFlight() {
+      return isReading || context.dispatcher().getCommandPosition() < commandPosition;
+    }
+
+    private void readSharedPage(IndexPart.Remote remote) {
+      isReading = true;
+      sharedGroupId = remote.source().groupId();
+      boolean isSplit = SharedCopy.isSplitHere(queues.getIndexStore().getLayout(queueId), remote);
+      client.readSharedHistory(
+          remote.source(),
+          new SharedHistory.Query(remote.startOffset(), PAGE_BYTES, isSplit),
+          history -> proposeSharedPage(remote, history),
+          _ -> {
+            isReading = false;
+            pauseLane();
+          });
+    }
+
+    private void proposeSharedPage(IndexPart.Remote remote, SharedHistory history) {
+      isReading = false;
+      IndexPart.Remote current = queues.getIndexStore().getLayout(queueId).findRemotePart();
+      if (isClosed
+          || !context.log().isLeader()
+          || current == null
+          || !current.source().equals(remote.source())) {
+        pauseLane();
+        return;
+      }
+      SharedCopy copy =
+          SharedCopy.findCopy(
+              queues,
+              context.groupId(),
+              queueId,
+              history,
+              id -> !staysInSource(id, remote.source()));
+      if (copy == null) {
+        readPage(current);
+      } else if (history.page().endOffset() <= current.startOffset()) {
+        pauseLane();
+      } else if (copy.findLaggingQueueId() != QueueTable.NO_QUEUE) {
+        queueId = copy.findLaggingQueueId();
+        context.requestPoll();
+      } else {
+        proposeCommand(CommandType.IMPORT_SHARED_HISTORY, history.page(), copy.createCommand());
       }
     }
 
@@ -185,7 +254,7 @@ final class HistoryCopier {
 
     private void readPage(IndexPart.Remote remote) {
       isReading = true;
-      isCheckingOnly = staysInSource(queueId, remote.source());
+      sharedGroupId = NO_GROUP;
       reader.readPage(
           queueId,
           new OffsetRange(remote.startOffset(), remote.endOffset()),
@@ -226,6 +295,17 @@ final class HistoryCopier {
         pauseLane();
         return;
       }
+      int targetQueueId = queueId;
+      proposeCommand(
+          CommandType.IMPORT_HISTORY,
+          page,
+          target -> {
+            remote.source().encode(target.writeInt(targetQueueId));
+            page.encode(target);
+          });
+    }
+
+    private void proposeCommand(int type, MessagePage page, Encodable body) {
       long byteCount =
           page.getByteCount() + (page.endOffset() - page.retainedOffset()) * OFFSET_BYTES;
       long nowNanos = context.clock().getMonotonicNanos();
@@ -234,16 +314,7 @@ final class HistoryCopier {
               + byteCount
                   * 1_000_000_000
                   / (isBusy.getAsBoolean() ? BUSY_BYTES_PER_SECOND : MAX_BYTES_PER_SECOND);
-      int targetQueueId = queueId;
-      commandPosition =
-          context
-              .proposer()
-              .proposeCommand(
-                  CommandType.IMPORT_HISTORY,
-                  target -> {
-                    remote.source().encode(target.writeInt(targetQueueId));
-                    page.encode(target);
-                  });
+      commandPosition = context.proposer().proposeCommand(type, body);
     }
   }
 }

@@ -40,6 +40,12 @@ import java.util.stream.Collectors;
 final class HistoryRelease implements BrokerComponent {
   private static final long INTERVAL_MS = 1000;
 
+  /**
+   * A round visits each given-up queue, in both groups. While rounds change nothing, as when
+   * history stays in the object store, they are a millisecond for each queue apart, up to this.
+   */
+  private static final long MAX_IDLE_INTERVAL_MS = 30_000;
+
   /** Each needs a read of the index. Queues that are released whole need none. */
   private static final int MAX_PARTIAL_RELEASES = 256;
 
@@ -64,6 +70,12 @@ final class HistoryRelease implements BrokerComponent {
   private final BooleanSupplier isShortOfSpace;
   private final Set<Integer> busyGroupIds = new HashSet<>();
   private long nextRoundMs = Long.MIN_VALUE;
+  private long nextIdleRoundMs = Long.MIN_VALUE;
+
+  /** The {@link #countChanges} at the start of the last round. */
+  private long changeCount = -1;
+
+  private long releaseCount;
 
   HistoryRelease(BrokerContext context, QueueTable queues, BooleanSupplier isShortOfSpace) {
     this.isShortOfSpace = isShortOfSpace;
@@ -81,12 +93,26 @@ final class HistoryRelease implements BrokerComponent {
         || queues.getConfirmation().isPending()) {
       return;
     }
-    nextRoundMs = context.clock().getMonotonicMs() + INTERVAL_MS;
+    long nowMs = context.clock().getMonotonicMs();
+    nextRoundMs = nowMs + INTERVAL_MS;
+    if (nowMs < nextIdleRoundMs
+        && changeCount == countChanges()
+        && !isShortOfSpace.getAsBoolean()) {
+      return;
+    }
+    changeCount = countChanges();
+    nextIdleRoundMs =
+        nowMs + Math.min(MAX_IDLE_INTERVAL_MS, queues.getMoves().getGivenUpQueues().getCount());
     queues.getMoves().getGivenUpQueues().listQueues().stream()
         .filter(this::isPublished)
         .collect(
             Collectors.groupingBy(GivenUpQueue::ownerGroupId, TreeMap::new, Collectors.toList()))
         .forEach(this::askOwner);
+  }
+
+  /** Rises with each release, and with each version that may publish a move. */
+  private long countChanges() {
+    return releaseCount + queues.getMetadata().getVersion();
   }
 
   /** Until then, the owner may not have activated the queue, and the move can be undone. */
@@ -124,6 +150,7 @@ final class HistoryRelease implements BrokerComponent {
     for (Release release : Wire.readList(command.body(), Release::decode)) {
       queues.getMoves().releaseHistory(release.id(), release.offset(), release.visiblePosition());
     }
+    releaseCount++;
     queues.getMoves().finishReleases();
     return true;
   }

@@ -14,6 +14,7 @@ import io.pomelo.protocol.history.HistorySource;
 import io.pomelo.protocol.history.MessagePage;
 import io.pomelo.protocol.history.ReadHistoryIndexRequest;
 import io.pomelo.protocol.history.ReadHistoryMessagesRequest;
+import io.pomelo.protocol.history.SharedHistory;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.index.IndexEntries;
@@ -37,11 +38,13 @@ final class HistoryServer {
   private final QueueTable queues;
   private final QueueIndexStore indexStore;
   private final PageReader reader;
+  private final SharedHistoryReader sharedReader;
   private int activePageCount;
 
   HistoryServer(QueueTable queues, PageReader reader) {
     this.queues = queues;
     this.reader = reader;
+    sharedReader = new SharedHistoryReader(queues, reader);
     indexStore = queues.getIndexStore();
   }
 
@@ -152,6 +155,10 @@ final class HistoryServer {
   }
 
   private void handlePageRead(Request request, ReadHistoryMessagesRequest read) {
+    if (read.sharedQuery() != null) {
+      handleSharedRead(request, read.source(), read.sharedQuery());
+      return;
+    }
     int layoutId = getQueue(read.source()).layoutId();
     List<Long> offsets = read.offsets();
     if (offsets.isEmpty()
@@ -162,12 +169,7 @@ final class HistoryServer {
           ErrorCode.INVALID_ARGUMENT,
           "the offsets must ascend, and be below " + indexStore.getEndOffset(layoutId));
     }
-    if (activePageCount == MAX_ACTIVE_PAGES) {
-      throw new PomeloException(
-          ErrorCode.OVERLOADED,
-          "the leader has reached the limit of " + MAX_ACTIVE_PAGES + " concurrent history reads");
-    }
-    activePageCount++;
+    beginPageRead();
     reader.readPage(
         layoutId,
         new OffsetRange(offsets.getFirst(), offsets.getLast() + 1),
@@ -187,6 +189,44 @@ final class HistoryServer {
             sendFailure(request, failure);
           }
         });
+  }
+
+  /** The owner's read of the queue alone reports a loss, and serves from a restored ancestor. */
+  private void handleSharedRead(Request request, HistorySource source, SharedHistory.Query query) {
+    if (query.offset() < 0 || query.maxBytes() < 1 || query.maxBytes() > MAX_PAGE_BYTES) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the offset must not be negative, and the page size must be 1 to " + MAX_PAGE_BYTES);
+    }
+    GivenUpQueue queue = findQueue(source);
+    if (queue == null
+        || queue.isAncestor()
+        || !queue.hashRange().equals(source.hashRange())
+        || query.offset() < queue.releasedOffset()) {
+      request.sendResponse(SharedHistory.NONE);
+      return;
+    }
+    beginPageRead();
+    sharedReader.readHistory(
+        queue,
+        query,
+        history -> {
+          activePageCount--;
+          request.sendResponse(history);
+        },
+        failure -> {
+          activePageCount--;
+          sendFailure(request, failure);
+        });
+  }
+
+  private void beginPageRead() {
+    if (activePageCount == MAX_ACTIVE_PAGES) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED,
+          "the leader has reached the limit of " + MAX_ACTIVE_PAGES + " concurrent history reads");
+    }
+    activePageCount++;
   }
 
   private void handleSearch(Request request, FindHistoryOffsetRequest find) {

@@ -6,18 +6,29 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.history.HistorySource;
 import io.pomelo.protocol.history.MessagePage;
+import io.pomelo.protocol.history.SharedPage;
 import io.pomelo.protocol.inspection.MessageFilter;
+import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.record.RecordOrigin;
+import io.pomelo.storage.index.IndexEditor.SharedImport;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.IndexPart;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.log.ReferenceChecksum;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Imports the messages of moved queues, and runs the copy and the release of their history. */
@@ -63,6 +74,9 @@ public final class HistoryService implements BrokerComponent {
     neededHistory = new NeededHistoryServer(context, queues);
     new HistoryServer(queues, reader).registerHandlers(context.dispatcher());
     context.dispatcher().registerCommandHandler(CommandType.IMPORT_HISTORY, this::applyImport);
+    context
+        .dispatcher()
+        .registerCommandHandler(CommandType.IMPORT_SHARED_HISTORY, this::applySharedImport);
   }
 
   public PageReader getReader() {
@@ -86,6 +100,22 @@ public final class HistoryService implements BrokerComponent {
       queues.getMoves().resetHiddenQueue(queueId, page.retainedOffset(), page.retainedOffset());
     }
     importMessages(queueId, page, page.retainedOffset(), position);
+    return true;
+  }
+
+  /** Like {@link #importPage}, for a {@link SharedPage} of hidden queues. */
+  public boolean importSharedPage(ByteBuf source, long position) {
+    SharedPage shared = SharedPage.decode(source);
+    List<SharedImport> imports = new ArrayList<>();
+    for (SharedPage.Member member : shared.members()) {
+      HashRange range = queues.getMoves().findHiddenRange(member.queueId());
+      if (range == null || member.startOffset() != indexStore.getEndOffset(member.queueId())) {
+        return false;
+      }
+      imports.add(
+          new SharedImport(member.queueId(), range, member.startOffset(), member.endOffset()));
+    }
+    importSharedMessages(imports, shared.page(), position);
     return true;
   }
 
@@ -147,13 +177,74 @@ public final class HistoryService implements BrokerComponent {
     return true;
   }
 
+  /** Like {@link #applyImport} for each member. */
+  private boolean applySharedImport(Command command) {
+    if (!queues.hasCapacity()) {
+      return false;
+    }
+    ByteBuf body = command.body().slice();
+    SharedPage shared = SharedPage.decode(body);
+    Iterator<HistorySource> sources = Wire.readList(body, HistorySource::decode).iterator();
+    List<SharedImport> imports = new ArrayList<>();
+    for (SharedPage.Member member : shared.members()) {
+      HistorySource source = sources.next();
+      IndexPart.Remote remote = indexStore.getLayout(member.queueId()).findRemotePart();
+      if (remote != null
+          && remote.source().equals(source)
+          && member.containsOffset(remote.startOffset())) {
+        imports.add(
+            new SharedImport(
+                member.queueId(), source.hashRange(), remote.startOffset(), member.endOffset()));
+      }
+    }
+    importSharedMessages(imports, shared.page(), command.position());
+    return true;
+  }
+
+  private void importSharedMessages(
+      List<SharedImport> imports, MessagePage page, long pagePosition) {
+    if (imports.isEmpty()) {
+      return;
+    }
+    Map<Integer, Long> startOffsetsByQueueId =
+        imports.stream()
+            .collect(Collectors.toMap(SharedImport::queueId, SharedImport::startOffset));
+    long startOffset =
+        Math.max(page.retainedOffset(), Collections.min(startOffsetsByQueueId.values()));
+    long endOffset = imports.stream().mapToLong(SharedImport::endOffset).max().orElseThrow();
+    queues
+        .getMoves()
+        .importSharedEntries(
+            imports,
+            createEntries(
+                page,
+                startOffset,
+                Math.max(startOffset, endOffset),
+                pagePosition,
+                queueId -> startOffsetsByQueueId.getOrDefault(queueId, Long.MAX_VALUE)));
+  }
+
   private void importMessages(int queueId, MessagePage page, long startOffset, long pagePosition) {
-    IndexEntries entries = new IndexEntries((int) (page.endOffset() - startOffset));
+    queues
+        .getMoves()
+        .importEntries(
+            queueId,
+            createEntries(page, startOffset, page.endOffset(), pagePosition, _ -> startOffset));
+  }
+
+  /** {@code startOffsets} returns the first imported offset of the queue that a record names. */
+  private IndexEntries createEntries(
+      MessagePage page,
+      long startOffset,
+      long endOffset,
+      long pagePosition,
+      IntToLongFunction startOffsets) {
+    IndexEntries entries = new IndexEntries((int) (endOffset - startOffset));
     entries.reset(startOffset);
     ByteBuf messages = page.messages();
     page.visitMessages(
         (offset, index) -> {
-          if (offset < startOffset) {
+          if (offset < startOffsets.applyAsLong(MessageRecord.getQueueId(messages, index))) {
             return;
           }
           entries.addAbsentEntries(offset);
@@ -173,8 +264,8 @@ public final class HistoryService implements BrokerComponent {
                       || visibleAtMs - MessageFilter.getTimeMs(messages, index)
                           > MessageFilter.MAX_SEND_MS));
         });
-    entries.addAbsentEntries(page.endOffset());
-    queues.getMoves().importEntries(queueId, entries);
+    entries.addAbsentEntries(endOffset);
+    return entries;
   }
 
   private RecordOrigin addOrigin(ByteBuf buffer, int index, long position, boolean isPending) {

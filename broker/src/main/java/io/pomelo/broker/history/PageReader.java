@@ -7,10 +7,13 @@ import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.history.HistorySource;
 import io.pomelo.protocol.history.MessagePage;
+import io.pomelo.protocol.history.SharedPage;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.record.RecordOrigin;
 import io.pomelo.storage.archive.Block;
 import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.index.OwnerIndex;
+import io.pomelo.storage.index.PartShare;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.index.RemoteIndex;
 import io.pomelo.storage.log.ReadCallback;
@@ -19,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a queue's messages for an import, whether they are its own, inherited, imported or remote.
@@ -32,6 +37,9 @@ public final class PageReader {
     /** The same read may succeed later. */
     void onFailure(IOException failure);
   }
+
+  /** A queue that has only keyed messages in a shared part, and its id and offsets in a page. */
+  public record SharedQueue(PartShare share, SharedPage.Member member) {}
 
   private final BrokerContext context;
   private final QueueTable queues;
@@ -71,21 +79,25 @@ public final class PageReader {
         new PageRead(queueId, range, isSelected, targetQueueId, maxBytes, callback));
   }
 
+  /**
+   * Reads the first messages of {@code sharedQueues}, whose shares have one key, from the lowest of
+   * their offsets. The page ends with the record that reaches {@code maxBytes}.
+   */
+  public void readSharedPage(List<SharedQueue> sharedQueues, int maxBytes, Callback callback) {
+    new SharedRead(sharedQueues, maxBytes, callback).readEntries();
+  }
+
   /** Passes the time of each visible position to {@code onFound}, possibly before it returns. */
   public void findVisibleTimes(long[] visiblePositions, Consumer<long[]> onFound) {
     times.findTimes(visiblePositions, onFound);
   }
 
-  private final class PageRead implements QueueIndexStore.ReadCallback {
+  private final class PageRead extends RecordRead implements QueueIndexStore.ReadCallback {
     private final int queueId;
     private final OffsetRange range;
     private final LongPredicate isSelected;
     private final int targetQueueId;
     private final int maxBytes;
-    private final Callback callback;
-    private final List<Integer> indexes = new ArrayList<>();
-    private long retainedOffset;
-    private long endOffset;
 
     PageRead(
         int queueId,
@@ -94,12 +106,12 @@ public final class PageReader {
         int targetQueueId,
         int maxBytes,
         Callback callback) {
+      super(range.startOffset(), callback);
       this.queueId = queueId;
       this.range = range;
       this.isSelected = isSelected;
       this.targetQueueId = targetQueueId;
       this.maxBytes = maxBytes;
-      this.callback = callback;
     }
 
     @Override
@@ -110,26 +122,7 @@ public final class PageReader {
         return;
       }
       selectEntries(entries, isGivenUp ? 0 : queues.getExpiredPosition(queueId));
-      HistorySource source = entries.findRemoteSource();
-      Block block = entries.findBlock();
-      if (indexes.isEmpty() || source != null || entries.isImported()) {
-        long[] timesMs =
-            indexes.stream()
-                .mapToLong(index -> source == null ? entries.getImportedTimeMs(index) : 0)
-                .toArray();
-        readRecords(entries, timesMs);
-      } else if (block != null) {
-        readRecords(
-            entries,
-            indexes.stream()
-                .mapToLong(entries::getVisiblePosition)
-                .map(block::getTimeMs)
-                .toArray());
-      } else {
-        times.findTimes(
-            indexes.stream().mapToLong(entries::getVisiblePosition).toArray(),
-            timesMs -> readRecords(entries, timesMs));
-      }
+      loadRecords(entries);
     }
 
     @Override
@@ -160,9 +153,116 @@ public final class PageReader {
         if (byteCount >= maxBytes) {
           endOffset = offset;
         } else {
-          indexes.add(index);
-          byteCount += entries.getSize(index) + RecordOrigin.PROPERTY_SIZE;
+          byteCount += addRecord(entries, index, targetQueueId);
         }
+      }
+    }
+  }
+
+  private final class SharedRead extends RecordRead {
+    private final List<SharedQueue> sharedQueues;
+    private final int maxBytes;
+    private final long maxEndOffset;
+
+    SharedRead(List<SharedQueue> sharedQueues, int maxBytes, Callback callback) {
+      super(
+          sharedQueues.stream()
+              .mapToLong(queue -> queue.member().startOffset())
+              .min()
+              .orElseThrow(),
+          callback);
+      this.sharedQueues = sharedQueues;
+      this.maxBytes = maxBytes;
+      maxEndOffset =
+          sharedQueues.stream().mapToLong(queue -> queue.member().endOffset()).max().orElseThrow();
+    }
+
+    void readEntries() {
+      IndexEntries entries =
+          new IndexEntries(Math.clamp(maxEndOffset - startOffset, 1, MessagePage.MAX_OFFSET_COUNT));
+      indexStore.readShares(
+          sharedQueues.stream().map(SharedQueue::share).toList(),
+          startOffset,
+          entries,
+          () -> {
+            if (entries.getEndOffset() <= startOffset) {
+              callback.onFailure(new RemoteIndex.UnavailableException("the queues were removed"));
+            } else {
+              selectEntries(entries);
+              loadRecords(entries);
+            }
+          },
+          callback::onFailure);
+    }
+
+    private void selectEntries(IndexEntries entries) {
+      OwnerIndex<SharedQueue> owners =
+          new OwnerIndex<>(sharedQueues, queue -> queue.share().findKeyRange());
+      retainedOffset = Math.min(entries.getFirstOffset(), maxEndOffset);
+      endOffset = Math.min(entries.getEndOffset(), maxEndOffset);
+      long byteCount = 0;
+      for (int index = 0; entries.getFirstOffset() + index < endOffset; index++) {
+        SharedQueue owner = entries.isPresent(index) ? findOwner(owners, entries, index) : null;
+        if (owner != null && byteCount >= maxBytes) {
+          endOffset = entries.getFirstOffset() + index;
+        } else if (owner != null) {
+          byteCount += addRecord(entries, index, owner.member().queueId());
+        }
+      }
+    }
+
+    private static @Nullable SharedQueue findOwner(
+        OwnerIndex<SharedQueue> owners, IndexEntries entries, int index) {
+      long keyHash = entries.getStoredKeyHash(index);
+      return owners.findOwner(
+          keyHash,
+          queue ->
+              queue.member().containsOffset(entries.getFirstOffset() + index)
+                  && queue.share().hasEntry(entries, index, keyHash));
+    }
+  }
+
+  /** Makes a page of the entries that a subclass selects. */
+  private abstract class RecordRead {
+    final long startOffset;
+    final Callback callback;
+    long retainedOffset;
+    long endOffset;
+    private final List<Integer> indexes = new ArrayList<>();
+    private final IntArrayList targetQueueIds = new IntArrayList();
+
+    RecordRead(long startOffset, Callback callback) {
+      this.startOffset = startOffset;
+      this.callback = callback;
+    }
+
+    /** Selects an entry, and returns the size of its record in the page. */
+    final int addRecord(IndexEntries entries, int index, int targetQueueId) {
+      indexes.add(index);
+      targetQueueIds.addInt(targetQueueId);
+      return entries.getSize(index) + RecordOrigin.PROPERTY_SIZE;
+    }
+
+    final void loadRecords(IndexEntries entries) {
+      HistorySource source = entries.findRemoteSource();
+      Block block = entries.findBlock();
+      if (indexes.isEmpty() || source != null || entries.isImported()) {
+        long[] timesMs =
+            indexes.stream()
+                .mapToLong(index -> source == null ? entries.getImportedTimeMs(index) : 0)
+                .toArray();
+        readRecords(entries, timesMs);
+      } else if (block != null) {
+        readRecords(
+            entries,
+            indexes.stream()
+                .mapToLong(entries::getVisiblePosition)
+                .map(block::getTimeMs)
+                .toArray());
+      } else {
+        times.findTimes(
+            indexes.stream().mapToLong(entries::getVisiblePosition).toArray(),
+            timesMs -> readRecords(entries, timesMs));
       }
     }
 
@@ -173,8 +273,7 @@ public final class PageReader {
             public void onRead(ByteBuf records) {
               ByteBuf messages = encodeMessages(entries, timesMs, records);
               records.release();
-              callback.onPage(
-                  new MessagePage(range.startOffset(), retainedOffset, endOffset, messages));
+              callback.onPage(new MessagePage(startOffset, retainedOffset, endOffset, messages));
             }
 
             @Override
@@ -190,7 +289,7 @@ public final class PageReader {
       } else {
         List<Long> offsets =
             indexes.stream().map(index -> entries.getFirstOffset() + index).toList();
-        queues.getRemoteHistory().readRecords(source, offsets, targetQueueId, encoder);
+        queues.getRemoteHistory().readRecords(source, offsets, targetQueueIds.getInt(0), encoder);
       }
     }
 
@@ -207,7 +306,7 @@ public final class PageReader {
             messages.writeLong(entries.getFirstOffset() + index),
             records,
             recordIndex,
-            targetQueueId,
+            targetQueueIds.getInt(i),
             new RecordOrigin(context.groupId(), recordId, timesMs[i]));
         recordIndex += MessageRecord.getSize(records, recordIndex);
       }

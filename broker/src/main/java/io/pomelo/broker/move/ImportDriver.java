@@ -7,12 +7,14 @@ import io.pomelo.broker.shard.MovingShard;
 import io.pomelo.broker.transaction.TransactionMoves;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.history.MessagePage;
+import io.pomelo.protocol.history.SharedPage;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.move.MoveDecision;
 import io.pomelo.protocol.move.MoveReport;
@@ -215,7 +217,8 @@ final class ImportDriver {
                         ReadShardRequest.MAX_PAGE_BYTES,
                         broker.options().getMaxUnappliedBytes() / PAGE_DIVISOR),
             Math.clamp(
-                (maxStagedCount - ShardImports.SPARE_STAGED_RECORDS) / 2, 0, Integer.MAX_VALUE));
+                (maxStagedCount - ShardImports.SPARE_STAGED_RECORDS) / 2, 0, Integer.MAX_VALUE),
+            broker.log().getFormatVersion() >= FormatVersion.V5);
     mayFreeze = false;
     sendRequest(
         FrameType.READ_SHARD,
@@ -255,9 +258,12 @@ final class ImportDriver {
         new PageItems.Visitor() {
           @Override
           public void visitMessages(int queueId, int index, int size) {
-            MessagePage messages = MessagePage.decode(body.slice(index, size));
-            messages.visitMessages(
-                (_, recordIndex) -> checkRecord(messages.messages(), recordIndex));
+            checkMessages(MessagePage.decode(body.slice(index, size)));
+          }
+
+          @Override
+          public void visitSharedMessages(int index, int size) {
+            checkMessages(SharedPage.decode(body.slice(index, size)).page());
           }
 
           @Override
@@ -271,6 +277,10 @@ final class ImportDriver {
           }
         });
     return page;
+  }
+
+  private static void checkMessages(MessagePage page) {
+    page.visitMessages((_, recordIndex) -> checkRecord(page.messages(), recordIndex));
   }
 
   private static void checkRecord(ByteBuf buffer, int index) {

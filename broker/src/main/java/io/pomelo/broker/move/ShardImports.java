@@ -233,6 +233,13 @@ final class ShardImports {
     }
 
     @Override
+    public void visitSharedMessages(int index, int size) {
+      if (!context.history().importSharedPage(body.slice(index, size), basePosition + index)) {
+        failure = "the messages of split queues do not continue at their ends";
+      }
+    }
+
+    @Override
     public void visitTimer(long recordId, int index) {
       context.timers().importTimer(body, index, basePosition + index, toSourceId(recordId));
       context.history().addOrigin(body, index, basePosition + index);

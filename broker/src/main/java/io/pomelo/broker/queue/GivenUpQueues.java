@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,8 @@ public final class GivenUpQueues {
   /** Oldest first. */
   private final Map<HistoryId, GivenUpQueue> queuesById = new LinkedHashMap<>();
 
+  private final Map<Integer, HistoryId> idsByLayoutId = new TreeMap<>();
+
   /** Never repeats soon, so that a running read cannot continue in another queue. */
   private int lastLayoutId = QueueTable.NO_QUEUE;
 
@@ -105,6 +108,7 @@ public final class GivenUpQueues {
       lastLayoutId = section.readInt();
       Wire.readList(section, GivenUpQueue::decode)
           .forEach(queue -> queuesById.put(queue.id(), queue));
+      queuesById.forEach((id, queue) -> idsByLayoutId.put(queue.layoutId(), id));
     }
   }
 
@@ -114,6 +118,11 @@ public final class GivenUpQueues {
 
   public @Nullable GivenUpQueue findQueue(HistoryId id) {
     return queuesById.get(id);
+  }
+
+  public @Nullable GivenUpQueue findQueueByLayoutId(int layoutId) {
+    HistoryId id = idsByLayoutId.get(layoutId);
+    return id == null ? null : queuesById.get(id);
   }
 
   /** Returns the queue of {@code source}, or else an ancestor that has its messages, or null. */
@@ -147,6 +156,7 @@ public final class GivenUpQueues {
     removeQueue(id);
     lastLayoutId = lastLayoutId == Integer.MIN_VALUE ? QueueTable.NO_QUEUE - 1 : lastLayoutId - 1;
     indexStore.getEditor().retainHistory(id.queueId(), state, lastLayoutId);
+    idsByLayoutId.put(lastLayoutId, id);
     queuesById.put(
         id,
         new GivenUpQueue(
@@ -187,6 +197,7 @@ public final class GivenUpQueues {
     GivenUpQueue queue = queuesById.remove(id);
     if (queue != null) {
       indexStore.deleteQueue(queue.layoutId());
+      idsByLayoutId.remove(queue.layoutId());
     }
   }
 

@@ -8,6 +8,7 @@ import io.pomelo.protocol.history.HistoryId;
 import io.pomelo.protocol.history.HistorySource;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.QueueMapping;
 import io.pomelo.protocol.metadata.QueueMetadata;
@@ -129,15 +130,23 @@ public final class QueueMoves {
 
   /** See {@link IndexEditor#importEntries}. */
   public void importEntries(int queueId, IndexEntries entries) {
-    HiddenQueue hidden = hiddenQueues.findQueue(queueId);
-    for (int index = 0; hidden != null && index < entries.getCount(); index++) {
-      if (entries.isPresent(index) && entries.getPosition(index) < hidden.lowestRecordPosition()) {
-        hidden = hidden.withLowestRecord(entries.getPosition(index));
-        hiddenQueues.putQueue(hidden);
-      }
-    }
+    lowerHiddenPosition(queueId, findLowestPosition(entries));
     indexStore.getEditor().importEntries(queueId, entries);
     queues.accountLayouts();
+  }
+
+  /** See {@link IndexEditor#importSharedEntries}. */
+  public void importSharedEntries(List<IndexEditor.SharedImport> members, IndexEntries entries) {
+    long position = findLowestPosition(entries);
+    members.forEach(member -> lowerHiddenPosition(member.queueId(), position));
+    indexStore.getEditor().importSharedEntries(members, entries);
+    queues.accountLayouts();
+  }
+
+  /** Returns the hashes of a hidden queue, or null for another id. */
+  public @Nullable HashRange findHiddenRange(int queueId) {
+    HiddenQueue hidden = hiddenQueues.findQueue(queueId);
+    return hidden == null ? null : hidden.source().hashRange();
   }
 
   /**
@@ -304,6 +313,23 @@ public final class QueueMoves {
   void captureCheckpoint(CheckpointBuilder builder) {
     hiddenQueues.captureCheckpoint(builder);
     givenUpQueues.captureCheckpoint(builder);
+  }
+
+  private static long findLowestPosition(IndexEntries entries) {
+    long position = Long.MAX_VALUE;
+    for (int index = 0; index < entries.getCount(); index++) {
+      if (entries.isPresent(index)) {
+        position = Math.min(position, entries.getPosition(index));
+      }
+    }
+    return position;
+  }
+
+  private void lowerHiddenPosition(int queueId, long recordPosition) {
+    HiddenQueue hidden = hiddenQueues.findQueue(queueId);
+    if (hidden != null && recordPosition < hidden.lowestRecordPosition()) {
+      hiddenQueues.putQueue(hidden.withLowestRecord(recordPosition));
+    }
   }
 
   private boolean isOwned(HiddenQueue hidden) {

@@ -82,6 +82,8 @@ class RandomQueueHistoryTest {
         default -> group.restart();
       }
       listQueues().forEach(this::checkQueue);
+      ScanComparison.assertScanAgreesWithCursors(
+          cluster, queue.groupId(), new SplittableRandom(step));
     }
 
     cluster.listGroups().forEach(group -> group.log.setFollowerBacklogDelayMs(0));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.broker.BrokerCluster;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.protocol.MethodCalls;
+import io.pomelo.protocol.history.ListNeededHistoryRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueMetadata;
@@ -44,6 +45,34 @@ class LayoutCostTest {
                 });
           }
         });
+  }
+
+  @Test
+  void sourceRarelyAsksAboutHistoryThatStaysNeeded() {
+    int queueCount = 8000;
+    try (BrokerCluster cluster = new BrokerCluster(2)) {
+      cluster.createTopic(TOPIC, TopicConfig.DEFAULT);
+      TopicMetadata topic = cluster.splitEvenly(TOPIC, queueCount);
+      cluster
+          .getGroup(0)
+          .newProducer("")
+          .send(
+              topic.listQueues().stream()
+                  .map(queue -> TestMessage.of(topic, "", "").withQueueId(queue.queueId()))
+                  .toArray(TestMessage[]::new));
+      cluster.getGroup(1).log.setFollowerBacklogDelayMs(101);
+      cluster.moveQueues(TOPIC, HashRange.ALL, 1);
+      cluster.advanceMs(2000);
+
+      long callCount =
+          MethodCalls.countCalls(ListNeededHistoryRequest.class, () -> cluster.advanceMs(16_000));
+
+      // A round makes 5 to 10 calls, so one in each second would make at least 80.
+      assertThat(callCount).isBetween(5L, 30L);
+      cluster.getGroup(1).log.setFollowerBacklogDelayMs(0);
+      cluster.advanceUntil(
+          () -> cluster.getGroup(0).getBroker().createReport().givenUpQueueCount() == 0);
+    }
   }
 
   private static void assertLinear(IntToLongFunction callCounter) {

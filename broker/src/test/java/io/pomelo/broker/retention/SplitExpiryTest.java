@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.queue.QueueTable;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.MethodCalls;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.HashRange;
@@ -26,7 +25,6 @@ class SplitExpiryTest {
   private final TopicMetadata orders = brokers.createTopic("orders", TopicConfig.DEFAULT);
 
   @Test
-  @ExpectedFailure(bug = "split-stops-early-expiry", message = "disk-budget allows")
   void earlyExpiryDoesNotReadTheParentsIndexForEachChild() {
     sendMessages("x".repeat(300));
     splitTopic();
@@ -34,12 +32,12 @@ class SplitExpiryTest {
     long callCount = MethodCalls.countCalls(KeyFilter.class, () -> brokers.sendTraffic(0.8));
 
     QueueTable queues = brokers.getBroker().getQueues();
-    assertThat(queues.getExpiredPosition(orders.topicId())).isGreaterThan(100_000);
+    assertThat(queues.getExpiredPosition(brokers.traffic.topicId()))
+        .isGreaterThan(BrokerGroup.DISK_BUDGET_BYTES / 2);
     assertThat(callCount).as("filtered entries").isLessThan(MESSAGE_COUNT * QUEUE_COUNT / 2);
   }
 
   @Test
-  @ExpectedFailure(bug = "split-stops-early-expiry", message = "filtered entries")
   void backlogQuotaDoesNotReadTheParentsIndexForEachChild() {
     var _ = new TestSubscription(brokers, orders, "billing");
     sendMessages("");

@@ -16,7 +16,6 @@ import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.record.MessageRecord;
-import io.pomelo.storage.compaction.ScanStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -259,16 +258,7 @@ class TopicLimitsTest {
               : Math.min(sizes.size() - 1, minOffset + random.nextInt(300));
       int expiredCount = sizes.size() - fixture.readBodies("orders").size();
 
-      assertThat(meter.startMeasurement(0, minOffset, 0)).isTrue();
-      for (ScanStatus status = meter.runStep();
-          status != ScanStatus.COMPLETE;
-          status = meter.runStep()) {
-        if (status == ScanStatus.READING) {
-          fixture.runUntilIdle();
-        }
-      }
-
-      assertThat(meter.getMeasuredBytes())
+      assertThat(new MeterRun(meter, minOffset).awaitBytes(fixture))
           .isEqualTo(
               sizes.stream().skip(Math.max(minOffset, expiredCount)).mapToLong(size -> size).sum());
     }

@@ -377,7 +377,9 @@ public final class RebalancePlanner {
   private void divideMovedPieces() {
     for (Piece piece : List.copyOf(pieces)) {
       if (piece.topicName.isEmpty() && piece.isMoved()) {
-        for (long start : HandoverUnits.listCuts(colocatedTopics, piece.hashes).reversed()) {
+        for (long start :
+            HandoverUnits.listCuts(colocatedTopics, metadata.getSubscriptions(), piece.hashes)
+                .reversed()) {
           HashRange top = new HashRange(start, piece.hashes.end());
           applyTransfer(new Transfer(piece, top, getLoad(piece.shard, top)), piece.groupId);
         }

@@ -17,6 +17,7 @@ public final class PageItems implements Encodable {
   private static final int HELD_RECORD = 4;
   private static final int HORIZON = 5;
   private static final int STATE_PART = 6;
+  private static final int SHARED_MESSAGES = 7;
 
   /** Looking up a cancellation's timer costs the target about as much as this many bytes. */
   private static final int CANCELLATION_COST = 512;
@@ -30,6 +31,9 @@ public final class PageItems implements Encodable {
 
     /** The {@code size} bytes at {@code index} are a page of the queue's next messages. */
     default void visitMessages(int queueId, int index, int size) {}
+
+    /** The {@code size} bytes at {@code index} are a page of several queues' next messages. */
+    default void visitSharedMessages(int index, int size) {}
 
     default void visitTimer(long recordId, int index) {}
 
@@ -64,6 +68,10 @@ public final class PageItems implements Encodable {
           int size = source.readInt();
           visitor.visitMessages(queueId, skipBytes(source, size), size);
         }
+        case SHARED_MESSAGES -> {
+          int size = source.readInt();
+          visitor.visitSharedMessages(skipBytes(source, size), size);
+        }
         case TIMER -> visitor.visitTimer(source.readLong(), skipRecord(source));
         case CANCELLATION -> visitor.visitCancellation(source.readLong(), source.readLong());
         case HELD_RECORD -> visitor.visitHeldRecord(source.readLong(), skipRecord(source));
@@ -84,7 +92,18 @@ public final class PageItems implements Encodable {
   }
 
   public void addMessages(int queueId, Encodable page) {
-    int start = items.writeByte(MESSAGES).writeInt(queueId).writeInt(0).writerIndex();
+    items.writeByte(MESSAGES).writeInt(queueId);
+    writePage(page);
+  }
+
+  /** Only a target that {@linkplain ReadShardRequest#acceptsSharedPages accepts} it may get one. */
+  public void addSharedMessages(Encodable page) {
+    items.writeByte(SHARED_MESSAGES);
+    writePage(page);
+  }
+
+  private void writePage(Encodable page) {
+    int start = items.writeInt(0).writerIndex();
     page.encode(items);
     items.setInt(start - Integer.BYTES, items.writerIndex() - start);
   }

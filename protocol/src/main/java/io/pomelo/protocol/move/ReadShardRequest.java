@@ -16,6 +16,7 @@ import java.util.List;
  * @param maxBytes a page ends with the record that reaches this size. With 0, it only restarts the
  *     queues whose copies have all been acknowledged, which frees their space
  * @param maxHeldCount the held messages for which the target has memory
+ * @param acceptsSharedPages whether the target has format version 5
  */
 public record ReadShardRequest(
     long moveId,
@@ -25,7 +26,8 @@ public record ReadShardRequest(
     boolean mayFreeze,
     long minHorizonMs,
     int maxBytes,
-    int maxHeldCount)
+    int maxHeldCount,
+    boolean acceptsSharedPages)
     implements Encodable {
   public static final long NOT_STARTED = -1;
 
@@ -45,7 +47,8 @@ public record ReadShardRequest(
         source.readBoolean(),
         source.readLong(),
         Wire.readVarInt(source),
-        Wire.readVarInt(source));
+        Wire.readVarInt(source),
+        source.isReadable() && source.readBoolean());
   }
 
   @Override
@@ -54,5 +57,6 @@ public record ReadShardRequest(
     Wire.writeList(target, nextOffsets, (list, offset) -> Wire.writeVarLong(list, offset + 1));
     Wire.writeVarInt(target.writeBoolean(mayFreeze).writeLong(minHorizonMs), maxBytes);
     Wire.writeVarInt(target, maxHeldCount);
+    target.writeBoolean(acceptsSharedPages);
   }
 }

@@ -7,6 +7,7 @@ import io.pomelo.storage.queue.QueueStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class IndexEditor {
   /** What only the table of queues knows about a queue whose own index is to become a part. */
   public record QueueState(HashRange range, long expiredPosition, long lastVisiblePosition) {}
+
+  /** A queue whose messages between two offsets are the imported ones with {@code keyRange}. */
+  public record SharedImport(int queueId, HashRange keyRange, long startOffset, long endOffset) {}
 
   /** The time of an imported entry may be late by this much in any case. */
   private static final long MAX_TIME_ERROR_MS = 1000;
@@ -146,10 +150,69 @@ public final class IndexEditor {
    * the remote offsets below it.
    */
   public void importEntries(int queueId, IndexEntries entries) {
+    advanceImport(
+        queueId,
+        entries.getEndOffset(),
+        findDenseStartOffset(layouts.getLayout(queueId), entries),
+        parts -> appendEntries(parts, entries));
+  }
+
+  /**
+   * Like {@link #importEntries} for each of {@code members}, which get one row for all {@code
+   * entries}. That is the row of their previous import, if these entries continue it.
+   */
+  public void importSharedEntries(List<SharedImport> members, IndexEntries entries) {
+    long firstOffset = entries.getFirstOffset();
+    IndexPart.Imported previous =
+        members.stream()
+            .flatMap(member -> layouts.getLayout(member.queueId()).parts().stream())
+            .filter(part -> part.endOffset() == firstOffset && isAtEndOfSharedRow(part))
+            .map(IndexPart.Imported.class::cast)
+            .findFirst()
+            .orElseGet(() -> openPart(firstOffset));
+    long timeMs = appendToRow(previous, entries, 0);
+    for (SharedImport member : members) {
+      advanceImport(
+          member.queueId(),
+          member.endOffset(),
+          Math.max(layouts.getLayout(member.queueId()).denseStartOffset(), member.endOffset()),
+          parts -> {
+            long startOffset = Math.max(member.startOffset(), firstOffset);
+            for (IndexPart part : List.copyOf(parts)) {
+              if (part.endOffset() == startOffset
+                  && part instanceof IndexPart.Imported own
+                  && own.keyRange() != null
+                  && own.row() == previous.row()
+                  && own.baseOffset() == previous.baseOffset()) {
+                parts.remove(part);
+                startOffset = part.startOffset();
+              }
+            }
+            parts.add(
+                new IndexPart.Imported(
+                    startOffset,
+                    member.endOffset(),
+                    previous.row(),
+                    previous.baseOffset(),
+                    timeMs,
+                    true,
+                    member.keyRange()));
+            parts.sort(Comparator.comparingLong(IndexPart::startOffset));
+          });
+    }
+  }
+
+  private boolean isAtEndOfSharedRow(IndexPart part) {
+    return part instanceof IndexPart.Imported shared
+        && shared.keyRange() != null
+        && imported.getEndOffset(shared.row()) == shared.baseOffset() + shared.endOffset();
+  }
+
+  /** Moves a queue's import to {@code endOffset}. {@code partEditor} adds the new entries. */
+  private void advanceImport(
+      int queueId, long endOffset, long denseStartOffset, Consumer<List<IndexPart>> partEditor) {
     QueueLayout layout = layouts.getLayout(queueId);
     List<IndexPart> parts = new ArrayList<>(layout.parts());
-    long endOffset = entries.getEndOffset();
-    long ownStartOffset = Math.max(endOffset, layout.ownStartOffset());
     if (endOffset > layout.ownStartOffset()) {
       setOwnEndOffset(queueId, endOffset);
     } else if (!PrefixScale.HIDDEN.equals(layout.prefix())) {
@@ -159,13 +222,13 @@ public final class IndexEditor {
                   ? part.withStartOffset(endOffset)
                   : part);
     }
-    appendEntries(parts, entries);
+    partEditor.accept(parts);
     layouts.putLayout(
         queueId,
         new QueueLayout(
             parts,
-            ownStartOffset,
-            findDenseStartOffset(layout, entries),
+            Math.max(endOffset, layout.ownStartOffset()),
+            denseStartOffset,
             layout.expiredPosition(),
             layout.filter(),
             layout.prefix()));
@@ -252,15 +315,33 @@ public final class IndexEditor {
       while (index < entries.getCount() && !entries.isPresent(index)) {
         index++;
       }
-      int row = layouts.importedRows.usedRows.nextClearBit(OriginIndex.ROW_COUNT);
-      long offset = entries.getFirstOffset() + index;
-      part =
-          new IndexPart.Imported(
-              offset, offset, row, imported.getEndOffset(row) - offset, 1, false);
+      part = openPart(entries.getFirstOffset() + index);
     }
     parts.remove(part);
+    long timeMs = appendToRow(part, entries, index);
+    parts.add(
+        new IndexPart.Imported(
+            part.startOffset(),
+            entries.getEndOffset(),
+            part.row(),
+            part.baseOffset(),
+            timeMs,
+            false,
+            null));
+    parts.sort(Comparator.comparingLong(IndexPart::startOffset));
+  }
+
+  /** Returns an empty part in a free row. */
+  private IndexPart.Imported openPart(long offset) {
+    int row = layouts.importedRows.usedRows.nextClearBit(OriginIndex.ROW_COUNT);
+    return new IndexPart.Imported(
+        offset, offset, row, imported.getEndOffset(row) - offset, 1, false, null);
+  }
+
+  /** Stores the entries from {@code firstIndex} after {@code part}, and returns the last time. */
+  private long appendToRow(IndexPart.Imported part, IndexEntries entries, int firstIndex) {
     long timeMs = part.lastTimeMs();
-    for (; index < entries.getCount(); index++) {
+    for (int index = firstIndex; index < entries.getCount(); index++) {
       long ownTimeMs = entries.getAttribute(index) >>> 1;
       timeMs = Math.max(timeMs, ownTimeMs);
       // A search by time must not skip a message because its predecessor has raised its time.
@@ -275,15 +356,7 @@ public final class IndexEditor {
           entries.getStoredKeyHash(index),
           IndexEntries.toImportedAttribute(timeMs, mayBeLate));
     }
-    parts.add(
-        new IndexPart.Imported(
-            part.startOffset(),
-            entries.getEndOffset(),
-            part.row(),
-            part.baseOffset(),
-            timeMs,
-            false));
-    parts.sort(Comparator.comparingLong(IndexPart::startOffset));
+    return timeMs;
   }
 
   private QueueLayout closeOwnIndex(int queueId, QueueState state) {

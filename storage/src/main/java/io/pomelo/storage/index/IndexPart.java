@@ -5,6 +5,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.history.HistorySource;
 import io.pomelo.protocol.metadata.HashRange;
+import org.jspecify.annotations.Nullable;
 
 /** A range of a queue's offsets that is stored elsewhere than in the queue's own index. */
 public sealed interface IndexPart extends Encodable {
@@ -28,14 +29,15 @@ public sealed interface IndexPart extends Encodable {
               source.readLong(),
               Wire.readVarLong(source),
               HashRange.decode(source));
-      case Imported.KIND ->
+      case Imported.KIND, Imported.KEYED_KIND ->
           new Imported(
               startOffset,
               endOffset,
               Wire.readVarInt(source),
               source.readLong(),
               Wire.readVarLong(source),
-              source.readBoolean());
+              source.readBoolean(),
+              kind == Imported.KEYED_KIND ? HashRange.decode(source) : null);
       case Remote.KIND -> new Remote(startOffset, endOffset, HistorySource.decode(source));
       default -> throw Wire.newMalformedException("index part kind " + kind + " is unknown");
     };
@@ -90,15 +92,24 @@ public sealed interface IndexPart extends Encodable {
    * which it became visible there.
    *
    * @param isShared whether a split has given the part to several queues, so that it cannot grow
+   * @param keyRange set if the row has the messages of siblings that were copied together. Those of
+   *     the queue then are the ones with these hashes. It needs format version 5
    */
   record Imported(
-      long startOffset, long endOffset, int row, long baseOffset, long lastTimeMs, boolean isShared)
+      long startOffset,
+      long endOffset,
+      int row,
+      long baseOffset,
+      long lastTimeMs,
+      boolean isShared,
+      @Nullable HashRange keyRange)
       implements Local {
     private static final int KIND = 1;
+    private static final int KEYED_KIND = 3;
 
     @Override
     public Imported withStartOffset(long offset) {
-      return new Imported(offset, endOffset, row, baseOffset, lastTimeMs, isShared);
+      return new Imported(offset, endOffset, row, baseOffset, lastTimeMs, isShared, keyRange);
     }
 
     Imported shiftOffsets(long difference) {
@@ -108,19 +119,23 @@ public sealed interface IndexPart extends Encodable {
           row,
           baseOffset - difference,
           lastTimeMs,
-          isShared);
+          isShared,
+          keyRange);
     }
 
     Imported toShared() {
-      return new Imported(startOffset, endOffset, row, baseOffset, lastTimeMs, true);
+      return new Imported(startOffset, endOffset, row, baseOffset, lastTimeMs, true, keyRange);
     }
 
     @Override
     public void encode(ByteBuf target) {
-      encodeHeader(target, KIND, this);
+      encodeHeader(target, keyRange == null ? KIND : KEYED_KIND, this);
       Wire.writeVarInt(target, row);
       Wire.writeVarLong(target.writeLong(baseOffset), lastTimeMs);
       target.writeBoolean(isShared);
+      if (keyRange != null) {
+        keyRange.encode(target);
+      }
     }
   }
 

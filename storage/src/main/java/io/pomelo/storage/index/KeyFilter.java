@@ -5,6 +5,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.metadata.HashRange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects a split queue's entries among those that it shares with its siblings. A message without a
@@ -20,6 +21,11 @@ public record KeyFilter(HashRange range, HashRange firstRange, long openedOffset
     HashRange firstRange = HashRange.decode(source);
     return new KeyFilter(
         range, firstRange.equals(range) ? range : firstRange, Wire.readVarLong(source));
+  }
+
+  /** Returns the hashes of all matching entries below an offset, or null if others can match. */
+  public @Nullable HashRange findKeyRange(long endOffset) {
+    return endOffset <= openedOffset ? range : null;
   }
 
   boolean matchesEntry(long offset, long keyHash) {

@@ -34,6 +34,11 @@ final class LayoutTable {
 
     int nextDiscardRow;
 
+    private List<Integer> listQueueIds(int row) {
+      IntHashSet queueIds = queueIdsByRow.get(row);
+      return queueIds == null ? List.of() : queueIds.stream().sorted().toList();
+    }
+
     private void addReader(int row, int queueId) {
       queueIdsByRow.computeIfAbsent(row, _ -> new IntHashSet()).add(queueId);
       usedRows.set(row);
@@ -129,8 +134,7 @@ final class LayoutTable {
   /** Returns a new list of the parts in {@code row} of the store that {@code rows} describes. */
   List<RowReaders.Reader> listReaders(RowIndex rows, int row) {
     List<RowReaders.Reader> readers = new ArrayList<>();
-    IntHashSet queueIds = rows.queueIdsByRow.get(row);
-    for (int queueId : queueIds == null ? List.<Integer>of() : new TreeSet<>(queueIds)) {
+    for (int queueId : rows.listQueueIds(row)) {
       QueueLayout layout = getLayout(queueId);
       for (IndexPart part : layout.parts()) {
         if (part instanceof IndexPart.Local local
@@ -141,6 +145,10 @@ final class LayoutTable {
       }
     }
     return readers;
+  }
+
+  List<Integer> listQueueIds(IndexPart.Local part) {
+    return getRowIndex(part).listQueueIds(part.row());
   }
 
   void captureCheckpoint(CheckpointBuilder builder) {

@@ -140,7 +140,7 @@ final class PartReader {
 
   private static Block.@Nullable Filter createBlockFilter(
       QueueLayout layout, IndexPart.Local part) {
-    KeyFilter filter = layout.filter();
+    KeyFilter filter = layout.findFilter(part);
     if (filter == null) {
       return null;
     }
@@ -185,18 +185,22 @@ final class PartReader {
 
   private static void filterEntries(
       QueueLayout layout, IndexPart part, ReadMode mode, IndexEntries entries) {
-    KeyFilter filter = layout.filter();
+    KeyFilter filter = layout.findFilter(part);
     for (int index = 0; filter != null && index < entries.getCount(); index++) {
-      long keyHash = entries.getStoredKeyHash(index);
-      if (mode.isLocal()
-          && part instanceof IndexPart.Inherited inherited
-          && !entries.hasRoutingHash(index)) {
-        keyHash = inventKeyHash(keyHash, inherited.storedRange());
-      }
+      long keyHash =
+          mode.isLocal() ? getLocalKeyHash(part, entries, index) : entries.getStoredKeyHash(index);
       if (!filter.matchesEntry(entries.getFirstOffset() + index, keyHash)) {
         entries.markAbsent(index);
       }
     }
+  }
+
+  /** Returns the hash by which {@link ReadMode#LOCAL} attributes an entry of {@code part}. */
+  static long getLocalKeyHash(IndexPart part, IndexEntries entries, int index) {
+    long keyHash = entries.getStoredKeyHash(index);
+    return part instanceof IndexPart.Inherited inherited && !entries.hasRoutingHash(index)
+        ? inventKeyHash(keyHash, inherited.storedRange())
+        : keyHash;
   }
 
   /** Returns a hash in {@code range} that is the same for all siblings, or 0 for no key. */

@@ -431,6 +431,51 @@ public final class QueueIndexStore {
         onFailure);
   }
 
+  /**
+   * Reads the result of {@link PartShare#combineShares}, as {@link PartReader#readEntries} does.
+   */
+  void readCombinedPart(
+      QueueLayout layout,
+      long offset,
+      ReadMode mode,
+      IndexEntries target,
+      Runnable onSuccess,
+      Consumer<IOException> onFailure) {
+    parts.readEntries(
+        layout,
+        layout.parts().getFirst(),
+        offset,
+        target.getCapacity(),
+        mode,
+        target,
+        onSuccess,
+        onFailure);
+  }
+
+  /**
+   * Reads the entries of all {@code shares}, which have one key, with their whole key hashes. The
+   * result may start above {@code offset}, and {@link PartShare#hasEntry} tells whose each one is.
+   */
+  public void readShares(
+      List<PartShare> shares,
+      long offset,
+      IndexEntries target,
+      Runnable onSuccess,
+      Consumer<IOException> onFailure) {
+    QueueLayout layout = PartShare.combineShares(shares);
+    long startOffset = Math.max(offset, layout.parts().getFirst().startOffset());
+    readCombinedPart(layout, startOffset, ReadMode.ROUTED, target, onSuccess, onFailure);
+  }
+
+  /** Returns the ids of the layouts with a part in the row of {@code part}, in ascending order. */
+  public List<Integer> listQueueIds(IndexPart.Local part) {
+    return layouts.listQueueIds(part);
+  }
+
+  public IndexScan newScan(int batchEntries) {
+    return new IndexScan(this, batchEntries);
+  }
+
   public IndexCursor newCursor(int batchEntries) {
     return new IndexCursor(this, batchEntries);
   }

@@ -55,6 +55,15 @@ public record QueueLayout(
     return null;
   }
 
+  /** Returns what selects the queue's entries in one of its parts, or null if all are its own. */
+  public @Nullable KeyFilter findFilter(IndexPart part) {
+    if (part instanceof IndexPart.Imported imported && imported.keyRange() != null) {
+      HashRange range = filter == null ? imported.keyRange() : filter.range();
+      return new KeyFilter(range, range, Long.MAX_VALUE);
+    }
+    return filter;
+  }
+
   public IndexPart.@Nullable Remote findRemotePart() {
     for (IndexPart part : parts) {
       if (part instanceof IndexPart.Remote remote) {

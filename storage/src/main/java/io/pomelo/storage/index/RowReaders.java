@@ -1,5 +1,6 @@
 package io.pomelo.storage.index;
 
+import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.RetainedRange;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class RowReaders {
               part.baseOffset() + part.startOffset(),
               part.baseOffset() + part.endOffset(),
               part instanceof IndexPart.Imported ? 1 : layout.expiredPosition()),
-          layout.filter());
+          layout.findFilter(part));
     }
 
     private Reader withStartOffset(long offset) {
@@ -40,6 +41,10 @@ public final class RowReaders {
           new RetainedRange(
               Math.max(offset, range.startOffset()), range.endOffset(), range.minAttribute()),
           filter);
+    }
+
+    private @Nullable HashRange findKeyRange() {
+      return filter == null ? null : filter.findKeyRange(range.endOffset() - baseOffset);
     }
 
     /** An entry without a routing hash may belong to any queue. */
@@ -56,6 +61,7 @@ public final class RowReaders {
 
   private final List<Reader> readers;
   private final long highestMinAttribute;
+  private @Nullable OwnerIndex<Reader> owners;
 
   RowReaders(List<Reader> readers) {
     this.readers =
@@ -104,6 +110,15 @@ public final class RowReaders {
 
   /** Returns a queue for which the stored entry is unexpired, or null. */
   public @Nullable Reader findReader(EntryBatch entries, int index) {
+    if (readers.size() > MAX_SEARCHED_READERS
+        && entries.getSize(index) > 0
+        && entries.hasRoutingHash(index)) {
+      if (owners == null) {
+        owners = new OwnerIndex<>(readers, Reader::findKeyRange);
+      }
+      return owners.findOwner(
+          entries.getStoredKeyHash(index), reader -> reader.readsEntry(entries, index));
+    }
     for (int i = 0; entries.getSize(index) > 0 && i < readers.size(); i++) {
       if (readers.get(i).readsEntry(entries, index)) {
         return readers.get(i);

@@ -5,10 +5,11 @@ import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.measurement.IndexWalk;
 import io.pomelo.broker.retention.measurement.LiveRecords;
 import io.pomelo.broker.retention.space.DiskUsage;
+import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.compaction.ScanStatus;
-import io.pomelo.storage.index.IndexCursor;
+import io.pomelo.storage.index.IndexScan;
 import io.pomelo.storage.log.LogRetention;
 import java.io.IOException;
 import java.util.BitSet;
@@ -38,7 +39,7 @@ final class ReclaimSearch implements IndexWalk {
   private final long startPosition;
   private final ReclaimHistogram histogram;
   private final Long2LongHashMap limitsByTopicId;
-  private final IndexCursor cursor;
+  private final IndexScan scan;
   private final BitSet rowsWithOlderRecords = new BitSet();
 
   /** The end of the log at which nothing would have to be freed. */
@@ -47,15 +48,9 @@ final class ReclaimSearch implements IndexWalk {
   private @Nullable ReferenceScan hiddenScan;
   private @Nullable ReclaimCutoffs cutoffs;
   private long visibleEndPosition;
-
-  // The queue under the cursor.
+  private @Nullable IOException failure;
   private int row = -1;
-  private int queueId;
-  private long acknowledgedEndOffset;
-  private long limitPosition;
-
-  /** The position that the common cutoff must exceed to expire the queue's visited entries. */
-  private long expiryPosition;
+  private boolean hasNextQueue = true;
 
   ReclaimSearch(
       LogRetention log,
@@ -84,7 +79,7 @@ final class ReclaimSearch implements IndexWalk {
                 () -> liveRecords.scanHiddenReferences(endPosition),
                 queues.getMoves()::scanUnexpirableMessages));
     visibleEndPosition = queues.getTimeline().findPositionByRecord(endPosition);
-    cursor = queues.getIndexStore().newCursor(BATCH_ENTRIES);
+    scan = queues.getIndexStore().newScan(BATCH_ENTRIES);
   }
 
   @Override
@@ -99,12 +94,16 @@ final class ReclaimSearch implements IndexWalk {
     }
     int cost = 0;
     while (cost++ < ReferenceScan.STEP_REFERENCES) {
-      if (!cursor.tryLoad()) {
-        return ScanStatus.READING;
+      ScanStatus status = scan.runStep(/* isLastQueue= */ !hasNextQueue);
+      if (failure != null) {
+        throw failure;
+      } else if (status == ScanStatus.READING) {
+        return status;
+      } else if (status == ScanStatus.YIELDED) {
+        continue;
       }
-      if (cursor.hasEntry() && cursor.getAttribute() < visibleEndPosition && visitEntry()) {
-        cursor.nextEntry();
-      } else if (seekNextQueue()) {
+      if (hasNextQueue) {
+        hasNextQueue = addNextQueue();
         cost += SEEK_COST;
       } else if (cutoffs == null) {
         selectCutoff();
@@ -124,26 +123,24 @@ final class ReclaimSearch implements IndexWalk {
     long cutoff = histogram.findCutoff(log.getEndPosition() - allowedEndPosition);
     visibleEndPosition = queues.getTimeline().findPositionByRecord(cutoff);
     cutoffs = new ReclaimCutoffs(Math.min(cutoff, visibleEndPosition), limitsByTopicId);
-    cursor.seekRange(queueId, 0, 0);
     row = -1;
+    hasNextQueue = true;
   }
 
-  private boolean seekNextQueue() {
+  private boolean addNextQueue() {
     row = cutoffs == null ? row + 1 : rowsWithOlderRecords.nextSetBit(row + 1);
     if (row < 0 || row >= queues.getRowLimit()) {
       return false;
     }
-    queueId = queues.getQueueId(row);
-    expiryPosition = 0;
+    int queueId = queues.getQueueId(row);
     TopicMetadata topic = queues.findTopic(queueId);
-    long endOffset = 0;
     if (topic != null && queues.hasRetainedMessages(queueId)) {
-      endOffset = queues.getIndexStore().getEndOffset(queueId);
-      limitPosition = limitsByTopicId.get(topic.topicId());
-      acknowledgedEndOffset =
-          isExpiryStopped(topic) ? 0 : consumers.getLowestUnacknowledgedOffset(queueId);
+      scan.addQueue(
+          queueId,
+          0,
+          queues.getIndexStore().getEndOffset(queueId),
+          new QueueSearch(queueId, topic));
     }
-    cursor.seekRange(queueId, 0, endOffset);
     return true;
   }
 
@@ -152,31 +149,56 @@ final class ReclaimSearch implements IndexWalk {
         || consumers.getHorizon().getUnconfirmedMs(topic) > 0;
   }
 
-  /** Returns whether the queue's next entry matters. */
-  private boolean visitEntry() {
-    long visiblePosition = cursor.getAttribute();
-    if (visiblePosition < queues.getExpiredPosition(queueId)) {
-      return true;
+  private final class QueueSearch implements IndexScan.Visitor {
+    private final int queueId;
+    private final long acknowledgedEndOffset;
+    private final long limitPosition;
+
+    /** The position that the common cutoff must exceed to expire the queue's visited entries. */
+    private long expiryPosition;
+
+    QueueSearch(int queueId, TopicMetadata topic) {
+      this.queueId = queueId;
+      limitPosition = limitsByTopicId.get(topic.topicId());
+      acknowledgedEndOffset =
+          isExpiryStopped(topic) ? 0 : consumers.getLowestUnacknowledgedOffset(queueId);
     }
-    boolean isCompacted = cursor.getPosition() < startPosition;
-    expiryPosition =
-        cursor.getOffset() >= acknowledgedEndOffset || visiblePosition >= limitPosition
-            ? Long.MAX_VALUE
-            : Math.max(
-                Math.max(expiryPosition, cursor.getPosition()), isCompacted ? visiblePosition : 0);
-    if (cutoffs == null) {
-      histogram.addLiveRecord(cursor.getPosition(), cursor.getSize());
-      histogram.addExpiry(expiryPosition, cursor.getSize());
-      if (expiryPosition < visiblePosition) {
-        rowsWithOlderRecords.set(row);
+
+    @Override
+    public void onEnd(@Nullable IOException queueFailure) {
+      if (queueFailure != null) {
+        failure = queueFailure;
       }
-      return true;
     }
-    // A message that stays also keeps its predecessors with the same visible position.
-    boolean isExpiring = expiryPosition < cutoffs.commonCutoff();
-    if (visiblePosition >= Math.max(1, cutoffs.commonCutoff())) {
-      cutoffs.cutoffsByQueueId().put(queueId, isExpiring ? visiblePosition + 1 : visiblePosition);
+
+    @Override
+    public boolean visitMessage(
+        long offset, long position, int size, int checksum, long visiblePosition) {
+      if (visiblePosition >= visibleEndPosition) {
+        return false;
+      }
+      if (visiblePosition < queues.getExpiredPosition(queueId)) {
+        return true;
+      }
+      boolean isCompacted = position < startPosition;
+      expiryPosition =
+          offset >= acknowledgedEndOffset || visiblePosition >= limitPosition
+              ? Long.MAX_VALUE
+              : Math.max(Math.max(expiryPosition, position), isCompacted ? visiblePosition : 0);
+      if (cutoffs == null) {
+        histogram.addLiveRecord(position, size);
+        histogram.addExpiry(expiryPosition, size);
+        if (expiryPosition < visiblePosition) {
+          rowsWithOlderRecords.set(QueueIds.getRow(queueId));
+        }
+        return true;
+      }
+      // A message that stays also keeps its predecessors with the same visible position.
+      boolean isExpiring = expiryPosition < cutoffs.commonCutoff();
+      if (visiblePosition >= Math.max(1, cutoffs.commonCutoff())) {
+        cutoffs.cutoffsByQueueId().put(queueId, isExpiring ? visiblePosition + 1 : visiblePosition);
+      }
+      return isExpiring;
     }
-    return isExpiring;
   }
 }

@@ -2,12 +2,15 @@ package io.pomelo.broker.retention.measurement;
 
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.compaction.ReferenceScan;
-import io.pomelo.storage.index.IndexCursor;
+import io.pomelo.storage.compaction.ScanStatus;
+import io.pomelo.storage.index.IndexScan;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +48,7 @@ public final class HistoryMeter {
   private @Nullable SizeCurve[] curvesByRow = {};
 
   /** Is shared by all readings, because its batch takes 160 KiB. */
-  private final IndexCursor cursor;
+  private final IndexScan scan;
 
   private long passCount;
 
@@ -55,7 +58,9 @@ public final class HistoryMeter {
   private int maxMarkCount;
   private long passPosition = -1;
   private long passStartMs;
-  private @Nullable IndexReading reading;
+
+  /** The work of the current poll, in index entries. */
+  private int cost;
 
   /** A message that no completed pass has counted became visible at or above this position. */
   private long countedPosition;
@@ -64,7 +69,7 @@ public final class HistoryMeter {
     this.context = context;
     this.queues = queues;
     this.disk = disk;
-    cursor = queues.getIndexStore().newCursor(BATCH_ENTRIES);
+    scan = queues.getIndexStore().newScan(BATCH_ENTRIES);
   }
 
   /** Returns the count of completed passes, which is 0 while there are no curves. */
@@ -93,15 +98,15 @@ public final class HistoryMeter {
     if (!isRunning) {
       startPassIfDue();
     }
-    int cost = 0;
+    cost = 0;
     while (isRunning && cost < ReferenceScan.STEP_REFERENCES) {
-      if (reading != null) {
-        int readCost = reading.readEntry();
-        if (readCost == 0) {
-          return;
-        }
-        cost += readCost;
-      } else if (nextRow < queues.getRowLimit()) {
+      boolean hasNextRow = nextRow < queues.getRowLimit();
+      ScanStatus status = scan.runStep(/* isLastQueue= */ !hasNextRow);
+      if (status == ScanStatus.READING) {
+        return;
+      } else if (status == ScanStatus.YIELDED) {
+        cost++;
+      } else if (hasNextRow) {
         visitQueue(queues.getQueueId(nextRow++));
         cost += MARK_COST;
       } else {
@@ -168,7 +173,7 @@ public final class HistoryMeter {
     long endOffset = queues.getIndexStore().getEndOffset(queueId);
     int revision = queues.getIndexStore().getLayout(queueId).computeRevision(0);
     if (curve == null || endOffset < curve.getEndOffset() || revision != curve.getRevision()) {
-      reading = new IndexReading(queueId);
+      scan.addQueue(queueId, 0, endOffset, new IndexReading(queueId));
     } else if (endOffset > curve.getEndOffset()) {
       curve.discardBefore(queues.getExpiredPosition(queueId));
       if (curve.getEndPosition() < countedPosition) {
@@ -184,7 +189,7 @@ public final class HistoryMeter {
   }
 
   /** Builds the curve of one queue from its index. */
-  private final class IndexReading {
+  private final class IndexReading implements IndexScan.Visitor {
     private final int queueId;
     private final long endOffset;
     private final long endPosition;
@@ -193,6 +198,7 @@ public final class HistoryMeter {
     private long readBytes;
     private long readCount;
     private long nextMarkBytes;
+    private long nextOffset;
 
     IndexReading(int queueId) {
       this.queueId = queueId;
@@ -200,59 +206,56 @@ public final class HistoryMeter {
       endPosition = queues.getLastVisiblePosition(queueId) + 1;
       publishedBytes = queues.getPublishedBytes(queueId);
       curve = new SizeCurve(queueId, queues.getIndexStore().getLayout(queueId).computeRevision(0));
-      cursor.seekRange(queueId, 0, endOffset);
     }
 
-    /** Returns the cost of the step, or 0 if it waits for a read. */
-    int readEntry() {
-      try {
-        if (!cursor.tryLoad()) {
-          return 0;
+    @Override
+    public boolean visitMessage(
+        long offset, long position, int size, int checksum, long visiblePosition) {
+      if (visiblePosition >= queues.getExpiredPosition(queueId)) {
+        if (readBytes >= nextMarkBytes) {
+          curve.addMark(offset, visiblePosition, readBytes, maxMarkCount);
+          nextMarkBytes = readBytes + readBytes / maxMarkCount;
+          cost += MARK_COST;
         }
-      } catch (IOException e) {
+        readBytes += size;
+        readCount++;
+      }
+      nextOffset = offset + 1;
+      return true;
+    }
+
+    @Override
+    public void onEnd(@Nullable IOException failure) {
+      if (failure != null) {
         LOGGER.warn(
             "The size of queue {} is extrapolated, because its index is unreadable: {}",
             queueId,
-            e.getMessage());
+            failure.getMessage());
         extrapolateSize();
-        return finishCurve();
       }
-      if (!cursor.hasEntry()) {
-        return finishCurve();
-      }
-      int cost = 1;
-      if (cursor.getAttribute() >= queues.getExpiredPosition(queueId)) {
-        if (readBytes >= nextMarkBytes) {
-          curve.addMark(cursor.getOffset(), cursor.getAttribute(), readBytes, maxMarkCount);
-          nextMarkBytes = readBytes + readBytes / maxMarkCount;
-          cost = MARK_COST;
-        }
-        readBytes += cursor.getSize();
-        readCount++;
-      }
-      cursor.nextEntry();
-      return cost;
+      finishCurve();
     }
 
     /** Assumes that the unread messages have the mean size of the others, or that of a header. */
     private void extrapolateSize() {
-      long offset = Math.clamp(cursor.getOffset(), 0, endOffset);
+      long offset =
+          Math.clamp(
+              Math.max(nextOffset, queues.getIndexStore().getStartOffset(queueId)), 0, endOffset);
       if (readCount == 0) {
         curve.addMark(offset, 0, 0, maxMarkCount);
       }
       readBytes +=
-          (endOffset - offset)
+          queues.getCounter().countMessages(queueId, List.of(new OffsetRange(offset, endOffset)))
               * (readCount == 0 ? MessageRecord.HEADER_SIZE : readBytes / readCount);
     }
 
-    private int finishCurve() {
+    private void finishCurve() {
       curve.addMark(endOffset, endPosition, readBytes, maxMarkCount);
       curve.shiftSizes(publishedBytes - readBytes);
       if (queues.findTopic(queueId) != null) {
         setCurve(queueId, curve);
       }
-      reading = null;
-      return MARK_COST;
+      cost += MARK_COST;
     }
   }
 }

@@ -8,7 +8,7 @@ import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.storage.compaction.ScanStatus;
 import io.pomelo.storage.file.Blocks;
-import io.pomelo.storage.index.IndexCursor;
+import io.pomelo.storage.index.IndexScan;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.queue.EntryBatch;
 import java.io.IOException;
@@ -17,16 +17,16 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the exact size of a queue's unexpired, unarchived messages from some offset on, one
- * queue at a time.
+ * Measures the exact size of a queue's unexpired, unarchived messages from some offset on.
  *
  * <p>The index has no cumulative sizes, so the meter keeps sparse <i>marks</i> that have them, and
  * reads entries only up to the first mark. A backlog that only grows needs no read. Marks are
  * local, and the first measurement creates them. Fewer marks cost only reads.
  */
-public final class QueueMeter implements IndexWalk {
+public final class QueueMeter {
   private static final int MIN_MARK_DISTANCE = 16;
   private static final int MAX_MARK_DISTANCE = 4096;
 
@@ -90,23 +90,12 @@ public final class QueueMeter implements IndexWalk {
   private final QueueTable queues;
   private final Int2ObjectHashMap<byte[]> measuredQueues = new Int2ObjectHashMap<>();
   private final ByteBuf markBuffer = Unpooled.buffer();
-  private final IndexCursor cursor;
+  private final IndexScan scan;
   private long metadataVersion;
-
-  // The current measurement. The sizes in newMarks count from its first entry.
-  private final List<Mark> newMarks = new ArrayList<>();
-  private Deque<Mark> marks = new ArrayDeque<>();
-  private int queueId;
-  private int revision;
-  private long minOffset;
-  private long startPosition;
-  private long markDistance;
-  private long readBytes;
-  private long readCount;
 
   public QueueMeter(QueueTable queues) {
     this.queues = queues;
-    cursor = queues.getIndexStore().newCursor(MAX_MARK_DISTANCE);
+    scan = queues.getIndexStore().newScan(MAX_MARK_DISTANCE);
   }
 
   /** Drops the marks of queues that no longer exist, which no measurement visits again. */
@@ -121,156 +110,206 @@ public final class QueueMeter implements IndexWalk {
 
   /**
    * Starts to measure the messages from {@code minOffset} and the visible position {@code
-   * minPosition}, or returns false if the result would be 0.
+   * minPosition}, unless the result would be 0. A later {@link #runStep} calls {@code listener}.
+   * The last step must have been complete.
    */
-  public boolean startMeasurement(int queueId, long minOffset, long minPosition) {
+  public void startMeasurement(int queueId, long minOffset, long minPosition, Listener listener) {
     byte[] encoded = measuredQueues.remove(queueId);
     long endOffset = queues.getIndexStore().getEndOffset(queueId);
     if (minOffset >= endOffset
         || !queues.hasRetainedMessages(queueId)
         || queues.getLastVisiblePosition(queueId) < minPosition) {
-      return false;
+      return;
     }
-    MeasuredQueue previous =
-        encoded == null ? null : MeasuredQueue.decodeMarks(markBuffer.clear().writeBytes(encoded));
-    revision = queues.getIndexStore().getLayout(queueId).computeRevision(minOffset);
-    if (previous != null && previous.revision() != revision) {
-      previous = null;
-    }
-    this.queueId = queueId;
-    this.minOffset = minOffset;
-    // Archived messages take no disk space.
-    startPosition =
-        Math.max(
-            Math.max(minPosition, queues.getExpiredPosition(queueId)),
-            queues.getIndexStore().getArchivedRows().getEndPosition());
-    marks = previous == null ? new ArrayDeque<>() : previous.marks();
-    long startOffset =
-        previous == null
-                || minOffset < previous.minOffset()
-                || startPosition < previous.minPosition()
-            ? minOffset
-            : Math.max(minOffset, marks.getFirst().offset());
-    while (!marks.isEmpty()
-        && (marks.getFirst().offset() < startOffset
-            || marks.getFirst().visiblePosition() < startPosition)) {
-      startOffset = Math.max(startOffset, marks.removeFirst().offset());
-    }
-    if (marks.isEmpty() || endOffset - marks.getLast().offset() >= MAX_MARK_DISTANCE) {
-      marks.addLast(
-          new Mark(
-              endOffset,
-              queues.getPublishedBytes(queueId),
-              queues.getLastVisiblePosition(queueId)));
-    }
-    cursor.seekRange(queueId, startOffset, marks.getFirst().offset());
-    markDistance =
-        Math.max(
-            MAX_MARK_DISTANCE, (marks.getFirst().offset() - startOffset) / MAX_QUEUE_MARK_COUNT);
-    newMarks.clear();
-    readBytes = 0;
-    readCount = 0;
-    return true;
+    Measurement measurement = new Measurement(queueId, minOffset, minPosition, encoded, listener);
+    scan.addQueue(
+        queueId, measurement.startOffset, measurement.marks.getFirst().offset(), measurement);
   }
 
-  @Override
-  public ScanStatus runStep() throws IOException {
-    if (!cursor.tryLoad()) {
-      return ScanStatus.READING;
-    }
-    if (!cursor.hasEntry()) {
-      finishMeasurement();
-      return ScanStatus.COMPLETE;
-    }
-    if (cursor.getAttribute() >= startPosition) {
-      // Marks are densest at the start, where the next measurement is likely to begin.
-      if (readCount % markDistance == 0
-          || (readCount >= MIN_MARK_DISTANCE && Long.bitCount(readCount) == 1)) {
-        newMarks.add(new Mark(cursor.getOffset(), readBytes, cursor.getAttribute()));
-      }
-      readCount++;
-      readBytes += cursor.getSize();
-    }
-    cursor.nextEntry();
-    return ScanStatus.YIELDED;
-  }
-
-  /** Returns the result of the completed measurement. A deletion meanwhile resets the counter. */
-  public long getMeasuredBytes() {
-    return queues.findTopic(queueId) == null
-        ? 0
-        : queues.getPublishedBytes(queueId) - marks.getFirst().precedingBytes();
+  /** See {@link IndexScan#runStep}. */
+  public ScanStatus runStep(boolean isLastQueue) {
+    return scan.runStep(isLastQueue);
   }
 
   long getPublishedBytes(int queueId) {
     return queues.getPublishedBytes(queueId);
   }
 
-  /** Returns the count of messages that the completed measurement includes. */
-  long getMeasuredCount() {
-    long endOffset = queues.getIndexStore().getEndOffset(queueId);
-    return queues
-        .getCounter()
-        .countMessages(queueId, List.of(new OffsetRange(getFirstOffset(), endOffset)));
+  /** Receives the outcome of a measurement. */
+  @FunctionalInterface
+  public interface Listener {
+    /** With a {@code failure}, {@code measurement} has no result. */
+    void onEnd(Measurement measurement, @Nullable IOException failure);
   }
 
-  /**
-   * Returns the size of those messages in the queue's index files. An unwritten entry that became
-   * visible below {@code oldPosition} is expected to stay until its tail is written with padding.
-   */
-  long estimateIndexBytes(long oldPosition) {
-    QueueIndexStore indexes = queues.getIndexStore();
-    long tailBytes =
-        Math.min(getMeasuredCount(), indexes.countUnwrittenEntries(queueId))
-            * EntryBatch.ENTRY_BYTES;
-    return indexes.estimateFileBytes(queueId, getFirstOffset())
-        + (getFirstVisiblePosition() < oldPosition ? Blocks.alignUp(tailBytes) : tailBytes);
-  }
+  /** The measurement of one queue. */
+  public final class Measurement implements IndexScan.Visitor {
+    private final int queueId;
+    private final Listener listener;
+    private final int revision;
+    private final long minOffset;
+    private final long startOffset;
+    private final long startPosition;
+    private final long markDistance;
 
-  /** Returns the offset of the first message that the completed measurement includes. */
-  long getFirstOffset() {
-    return marks.getFirst().offset();
-  }
+    /** Their sizes count from the first entry. */
+    private final List<Mark> newMarks = new ArrayList<>();
 
-  /** Returns a lower bound of the visible position at {@link #getFirstOffset}. */
-  long getFirstVisiblePosition() {
-    return marks.getFirst().visiblePosition();
-  }
+    private Deque<Mark> marks;
+    private long readBytes;
+    private long readCount;
 
-  private void finishMeasurement() {
-    long baseBytes = marks.getFirst().precedingBytes() - readBytes;
-    for (Mark mark : newMarks.reversed()) {
-      marks.addFirst(
-          new Mark(mark.offset(), baseBytes + mark.precedingBytes(), mark.visiblePosition()));
-    }
-    limitMarks(
-        Math.clamp(
-            TOTAL_MARK_COUNT / Math.max(1, queues.getRowLimit()),
-            MIN_QUEUE_MARK_COUNT,
-            MAX_QUEUE_MARK_COUNT));
-    measuredQueues.put(
-        queueId,
-        new MeasuredQueue(revision, minOffset, startPosition, marks).encodeMarks(markBuffer));
-  }
-
-  /** Keeps both ends, and between them marks whose distances from the first grow geometrically. */
-  private void limitMarks(int maxCount) {
-    if (marks.size() <= maxCount) {
-      return;
-    }
-    Mark first = marks.removeFirst();
-    Mark last = marks.removeLast();
-    double ratio = StrictMath.pow((double) (last.offset() - first.offset()), 1.0 / (maxCount - 1));
-    Deque<Mark> keptMarks = new ArrayDeque<>(List.of(first));
-    double minDistance = ratio;
-    for (Mark mark : marks) {
-      double distance = (double) (mark.offset() - first.offset());
-      if (distance >= minDistance) {
-        keptMarks.add(mark);
-        minDistance = distance * ratio;
+    private Measurement(
+        int queueId,
+        long minOffset,
+        long minPosition,
+        byte @Nullable [] encoded,
+        Listener listener) {
+      long endOffset = queues.getIndexStore().getEndOffset(queueId);
+      MeasuredQueue previous =
+          encoded == null
+              ? null
+              : MeasuredQueue.decodeMarks(markBuffer.clear().writeBytes(encoded));
+      revision = queues.getIndexStore().getLayout(queueId).computeRevision(minOffset);
+      if (previous != null && previous.revision() != revision) {
+        previous = null;
       }
+      this.queueId = queueId;
+      this.listener = listener;
+      this.minOffset = minOffset;
+      // Archived messages take no disk space.
+      startPosition =
+          Math.max(
+              Math.max(minPosition, queues.getExpiredPosition(queueId)),
+              queues.getIndexStore().getArchivedRows().getEndPosition());
+      marks = previous == null ? new ArrayDeque<>() : previous.marks();
+      long startOffset =
+          previous == null
+                  || minOffset < previous.minOffset()
+                  || startPosition < previous.minPosition()
+              ? minOffset
+              : Math.max(minOffset, marks.getFirst().offset());
+      while (!marks.isEmpty()
+          && (marks.getFirst().offset() < startOffset
+              || marks.getFirst().visiblePosition() < startPosition)) {
+        startOffset = Math.max(startOffset, marks.removeFirst().offset());
+      }
+      if (marks.isEmpty() || endOffset - marks.getLast().offset() >= MAX_MARK_DISTANCE) {
+        marks.addLast(
+            new Mark(
+                endOffset,
+                queues.getPublishedBytes(queueId),
+                queues.getLastVisiblePosition(queueId)));
+      }
+      this.startOffset = startOffset;
+      markDistance =
+          Math.max(
+              MAX_MARK_DISTANCE, (marks.getFirst().offset() - startOffset) / MAX_QUEUE_MARK_COUNT);
     }
-    keptMarks.add(last);
-    marks = keptMarks;
+
+    @Override
+    public boolean visitMessage(
+        long offset, long position, int size, int checksum, long visiblePosition) {
+      if (visiblePosition >= startPosition) {
+        // Marks are densest at the start, where the next measurement is likely to begin.
+        if (readCount % markDistance == 0
+            || (readCount >= MIN_MARK_DISTANCE && Long.bitCount(readCount) == 1)) {
+          newMarks.add(new Mark(offset, readBytes, visiblePosition));
+        }
+        readCount++;
+        readBytes += size;
+      }
+      return true;
+    }
+
+    @Override
+    public void onEnd(@Nullable IOException failure) {
+      if (failure == null) {
+        finishMeasurement();
+      }
+      listener.onEnd(this, failure);
+    }
+
+    int getQueueId() {
+      return queueId;
+    }
+
+    /** Returns the result of the completed measurement. A deletion meanwhile resets the counter. */
+    public long getMeasuredBytes() {
+      return queues.findTopic(queueId) == null
+          ? 0
+          : queues.getPublishedBytes(queueId) - marks.getFirst().precedingBytes();
+    }
+
+    /** Returns the count of messages that the completed measurement includes. */
+    long getMeasuredCount() {
+      long endOffset = queues.getIndexStore().getEndOffset(queueId);
+      return queues
+          .getCounter()
+          .countMessages(queueId, List.of(new OffsetRange(getFirstOffset(), endOffset)));
+    }
+
+    /**
+     * Returns the size of those messages in the queue's index files. An unwritten entry that became
+     * visible below {@code oldPosition} is expected to stay until its tail is written with padding.
+     */
+    long estimateIndexBytes(long oldPosition) {
+      QueueIndexStore indexes = queues.getIndexStore();
+      long tailBytes =
+          Math.min(getMeasuredCount(), indexes.countUnwrittenEntries(queueId))
+              * EntryBatch.ENTRY_BYTES;
+      return indexes.estimateFileBytes(queueId, getFirstOffset())
+          + (getFirstVisiblePosition() < oldPosition ? Blocks.alignUp(tailBytes) : tailBytes);
+    }
+
+    /** Returns the offset of the first message that the completed measurement includes. */
+    long getFirstOffset() {
+      return marks.getFirst().offset();
+    }
+
+    /** Returns a lower bound of the visible position at {@link #getFirstOffset}. */
+    long getFirstVisiblePosition() {
+      return marks.getFirst().visiblePosition();
+    }
+
+    private void finishMeasurement() {
+      long baseBytes = marks.getFirst().precedingBytes() - readBytes;
+      for (Mark mark : newMarks.reversed()) {
+        marks.addFirst(
+            new Mark(mark.offset(), baseBytes + mark.precedingBytes(), mark.visiblePosition()));
+      }
+      limitMarks(
+          Math.clamp(
+              TOTAL_MARK_COUNT / Math.max(1, queues.getRowLimit()),
+              MIN_QUEUE_MARK_COUNT,
+              MAX_QUEUE_MARK_COUNT));
+      measuredQueues.put(
+          queueId,
+          new MeasuredQueue(revision, minOffset, startPosition, marks).encodeMarks(markBuffer));
+    }
+
+    /**
+     * Keeps both ends, and between them marks whose distances from the first grow geometrically.
+     */
+    private void limitMarks(int maxCount) {
+      if (marks.size() <= maxCount) {
+        return;
+      }
+      Mark first = marks.removeFirst();
+      Mark last = marks.removeLast();
+      double ratio =
+          StrictMath.pow((double) (last.offset() - first.offset()), 1.0 / (maxCount - 1));
+      Deque<Mark> keptMarks = new ArrayDeque<>(List.of(first));
+      double minDistance = ratio;
+      for (Mark mark : marks) {
+        double distance = (double) (mark.offset() - first.offset());
+        if (distance >= minDistance) {
+          keptMarks.add(mark);
+          minDistance = distance * ratio;
+        }
+      }
+      keptMarks.add(last);
+      marks = keptMarks;
+    }
   }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sums the sizes of a topic's unexpired messages in this group, from one offset in each queue. */
 final class TopicMeasurement implements IndexWalk {
@@ -18,7 +19,7 @@ final class TopicMeasurement implements IndexWalk {
   private final int[] queueIds;
   private final List<MessageSizes.QueuePart> parts = new ArrayList<>();
   private int queueIndex;
-  private boolean isMeasuring;
+  private @Nullable IOException failure;
   private long totalBytes;
   private long messageCount;
   private long indexBytes;
@@ -47,35 +48,39 @@ final class TopicMeasurement implements IndexWalk {
 
   @Override
   public ScanStatus runStep() throws IOException {
-    if (queueIndex == queueIds.length) {
-      return ScanStatus.COMPLETE;
+    boolean hasNextQueue = queueIndex < queueIds.length;
+    ScanStatus status = meter.runStep(/* isLastQueue= */ !hasNextQueue);
+    if (status == ScanStatus.COMPLETE && hasNextQueue) {
+      startMeasurement(queueIds[queueIndex++]);
+      return ScanStatus.YIELDED;
     }
-    int queueId = queueIds[queueIndex];
-    if (isMeasuring || startMeasurement(queueId)) {
-      ScanStatus status = meter.runStep();
-      isMeasuring = status != ScanStatus.COMPLETE;
-      if (isMeasuring) {
-        return status;
-      }
-      parts.add(
-          new MessageSizes.QueuePart(
-              queueId,
-              meter.getFirstOffset(),
-              meter.getFirstVisiblePosition(),
-              meter.getMeasuredBytes()));
-      totalBytes += meter.getMeasuredBytes();
-      indexBytes += meter.estimateIndexBytes(oldPosition);
-      messageCount += meter.getMeasuredCount();
+    if (status == ScanStatus.COMPLETE && failure != null) {
+      throw failure;
     }
-    queueIndex++;
-    return ScanStatus.YIELDED;
+    return status;
   }
 
-  private boolean startMeasurement(int queueId) {
+  private void addQueue(QueueMeter.Measurement queue, @Nullable IOException queueFailure) {
+    if (queueFailure != null) {
+      failure = queueFailure;
+      return;
+    }
+    parts.add(
+        new MessageSizes.QueuePart(
+            queue.getQueueId(),
+            queue.getFirstOffset(),
+            queue.getFirstVisiblePosition(),
+            queue.getMeasuredBytes()));
+    totalBytes += queue.getMeasuredBytes();
+    indexBytes += queue.estimateIndexBytes(oldPosition);
+    messageCount += queue.getMeasuredCount();
+  }
+
+  private void startMeasurement(int queueId) {
     long minOffset = minOffsets.applyAsLong(queueId);
     minOffsetSum += minOffset;
     publishedBytes += meter.getPublishedBytes(queueId);
-    return meter.startMeasurement(queueId, minOffset, minPosition);
+    meter.startMeasurement(queueId, minOffset, minPosition, this::addQueue);
   }
 
   /**

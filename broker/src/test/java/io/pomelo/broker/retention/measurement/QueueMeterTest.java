@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
+import io.pomelo.broker.retention.MeterRun;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
-import io.pomelo.storage.compaction.ScanStatus;
-import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.Map;
@@ -40,30 +39,18 @@ class QueueMeterTest {
   }
 
   @Test
-  void queueThatIsDeletedDuringItsMeasurementHasNoSize() throws IOException {
+  void queueThatIsDeletedDuringItsMeasurementHasNoSize() {
     TestMessage message = TestMessage.of(orders, "k", "").withQueueId(0);
     producer.send(IntStream.range(0, 100).mapToObj(_ -> message).toArray(TestMessage[]::new));
-    assertThat(meter.startMeasurement(0, 50, 0)).isTrue();
+    MeterRun run = new MeterRun(meter, 50);
 
     fixture.deleteTopic("orders");
 
-    assertThat(finishMeasurement()).isZero();
+    assertThat(run.awaitBytes(fixture)).isZero();
   }
 
-  private long measureBytesFrom(long offset) throws IOException {
-    assertThat(meter.startMeasurement(0, offset, 0)).isTrue();
-    return finishMeasurement();
-  }
-
-  private long finishMeasurement() throws IOException {
-    for (ScanStatus status = meter.runStep();
-        status != ScanStatus.COMPLETE;
-        status = meter.runStep()) {
-      if (status == ScanStatus.READING) {
-        fixture.runUntilIdle();
-      }
-    }
-    return meter.getMeasuredBytes();
+  private long measureBytesFrom(long offset) {
+    return new MeterRun(meter, offset).awaitBytes(fixture);
   }
 
   private long estimateMarkBytes() throws ReflectiveOperationException {
