@@ -113,7 +113,7 @@ final class ArchiveState {
     boolean hasPin =
         restoreGeneration == context.recordIds().getRestoreGeneration()
             && pins.stream().anyMatch(pin -> pin.endMs() > nowMs);
-    return isLocationRecorded()
+    return !location.isEmpty()
             && !nodeLocation.equals(location)
             && manifest.entries().isEmpty()
             && !hasPin
