@@ -6,6 +6,7 @@ import io.pomelo.protocol.node.ClusterIds;
 import io.pomelo.simulation.administration.AdministeredWorkload;
 import io.pomelo.simulation.administration.SubscriptionWorkload;
 import io.pomelo.simulation.check.ArchiveChecker;
+import io.pomelo.simulation.check.ArchivePins;
 import io.pomelo.simulation.check.DiskChecker;
 import io.pomelo.simulation.check.InvariantChecker;
 import io.pomelo.simulation.check.PendingWork;
@@ -15,6 +16,7 @@ import io.pomelo.simulation.cluster.ClusterSettings;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.NodeInstance;
 import io.pomelo.simulation.cluster.SimulatedCluster;
+import io.pomelo.simulation.cluster.SimulatedStore;
 import io.pomelo.simulation.fault.FaultScheduler;
 import io.pomelo.simulation.fault.FaultSettings;
 import io.pomelo.simulation.growth.GrowthOperator;
@@ -129,7 +131,7 @@ public final class Simulation {
     RuntimeException failure = null;
     try {
       if (Math.floorMod(seed + 1, OBJECT_STORE_PERIOD) == 0) {
-        simulation.cluster.addObjectStore().scheduleFaults(FAULT_PHASE_NANOS);
+        simulation.addObjectStore(hasGrowth);
       }
       int initialVersion =
           isUpgrade ? simulation.scheduleUpgrade(hasGrowth) : FormatVersion.CURRENT;
@@ -224,6 +226,14 @@ public final class Simulation {
 
   public ClusterOperator getClusterOperator() {
     return clusterOperator;
+  }
+
+  /** A group that is added while the store is substituted would adopt the substitute. */
+  private void addObjectStore(boolean hasGrowth) {
+    SimulatedStore store = cluster.addObjectStore();
+    ArchiveChecker checker = new ArchiveChecker(kernel, cluster, store.getStore());
+    store.scheduleFaults(FAULT_PHASE_NANOS, () -> !hasGrowth && checker.isOpenInAllGroups());
+    new ArchivePins(kernel, cluster, store.getStore()).scheduleChecks(FAULT_PHASE_NANOS);
   }
 
   private boolean hasSpares() {

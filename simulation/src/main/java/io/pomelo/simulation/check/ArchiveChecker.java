@@ -16,6 +16,7 @@ import io.pomelo.storage.object.ObjectStoreException;
 import io.pomelo.storage.object.StoreConnection;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the object store with the manifests of a cluster without faults. */
@@ -49,16 +50,25 @@ public final class ArchiveChecker {
     }
   }
 
+  /** Returns whether each group's leader knows its store, and so can tell it from another. */
+  public boolean isOpenInAllGroups() {
+    return cluster.getTopology().groups().stream()
+        .allMatch(
+            group -> findArchive(group.groupId()).filter(ArchiveService::wasOpened).isPresent());
+  }
+
+  private Optional<ArchiveService> findArchive(int groupId) {
+    return cluster
+        .getBrokerGroups()
+        .get(groupId)
+        .findLeader()
+        .flatMap(Machine::findReplicas)
+        .map(replicas -> replicas.getBrokerReplica().getStateMachine().getArchive());
+  }
+
   /** Fails the run if a listed object is missing. */
   private @Nullable String findOrphan(int groupId) {
-    ArchiveService archive =
-        cluster
-            .getBrokerGroups()
-            .get(groupId)
-            .findLeader()
-            .flatMap(Machine::findReplicas)
-            .map(replicas -> replicas.getBrokerReplica().getStateMachine().getArchive())
-            .orElse(null);
+    ArchiveService archive = findArchive(groupId).orElse(null);
     if (archive == null) {
       return "(unknown, since group " + groupId + " has no leader)";
     }

@@ -8,6 +8,7 @@ import io.pomelo.storage.object.MemoryObjectStore.Fault;
 import io.pomelo.storage.object.StoreConnection;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * The object store of a run. All requests of one task take effect at one instant, but each can
@@ -15,6 +16,7 @@ import java.util.concurrent.Executor;
  */
 public final class SimulatedStore {
   private static final long MAX_FAULT_NANOS = 6 * Kernel.SECOND;
+  private static final double SUBSTITUTION_SHARE = 0.4;
 
   private final Kernel kernel;
   private final MemoryObjectStore store = new MemoryObjectStore();
@@ -31,19 +33,23 @@ public final class SimulatedStore {
     return store;
   }
 
-  /** Alternates between working and failing, until {@code endNanos}. */
-  public void scheduleFaults(long endNanos) {
+  /**
+   * Alternates between working and failing, until {@code endNanos}. While {@code maySubstitute}, a
+   * fault can also be an empty store at the same URL.
+   */
+  public void scheduleFaults(long endNanos, BooleanSupplier maySubstitute) {
     SeededRandom random = kernel.getRandom();
     long pauseNanos = random.nextLong(MAX_FAULT_NANOS);
     long durationNanos = random.nextLogUniform(10 * Kernel.MILLISECOND, MAX_FAULT_NANOS);
     if (kernel.getTimeNanos() + pauseNanos + durationNanos < endNanos) {
-      kernel.scheduleEvent(pauseNanos, () -> beginFault(durationNanos));
+      kernel.scheduleEvent(pauseNanos, () -> beginFault(durationNanos, maySubstitute));
       kernel.scheduleEvent(
           pauseNanos + durationNanos,
           () -> {
             store.setFaults(() -> Fault.NONE);
+            store.setSubstituted(false);
             kernel.scheduleEvent(random.nextLong(MAX_FAULT_NANOS), store::completeDelayedRequests);
-            scheduleFaults(endNanos);
+            scheduleFaults(endNanos, maySubstitute);
           });
     }
   }
@@ -58,8 +64,13 @@ public final class SimulatedStore {
     return new StoreConnection(store, threads, threads);
   }
 
-  private void beginFault(long durationNanos) {
+  private void beginFault(long durationNanos, BooleanSupplier maySubstitute) {
     SeededRandom random = kernel.getRandom();
+    if (maySubstitute.getAsBoolean() && random.nextBoolean(SUBSTITUTION_SHARE)) {
+      kernel.getTrace().recordEvent("object store", "is substituted");
+      store.setSubstituted(true);
+      return;
+    }
     Fault fault = random.chooseElement(List.of(Fault.values()));
     double share = random.nextBoolean() ? 1 : 0.1;
     kernel
