@@ -93,16 +93,8 @@ final class SecondRegion {
     while (true) {
       Machine leader = awaitControllerLeader();
       long leaderEpoch = fetchReport(leader).version().epoch();
-      CompletableFuture<Optional<String>> response = new CompletableFuture<>();
-      SingleRequest.sendRequest(
-          host,
-          eventLoop,
-          leader,
-          FrameType.CHANGE_REGIONS,
-          new ChangeRegionsRequest(Action.SET_STANDBY, leaderEpoch, nodes),
-          _ -> response.complete(Optional.empty()),
-          (_, error) -> response.complete(Optional.of(error.message())));
-      Optional<String> refusal = scenario.awaitResult(response);
+      Optional<String> refusal =
+          tryChange(leader, new ChangeRegionsRequest(Action.SET_STANDBY, leaderEpoch, nodes));
       if (refusal.isEmpty()) {
         standbyNodeIds = nodes.stream().map(NodeDescriptor::nodeId).toList();
         if (leaderEpoch == 0) {
@@ -116,6 +108,25 @@ final class SecondRegion {
       }
       scenario.runForMs(RETRY_INTERVAL_MS);
     }
+  }
+
+  /** Sends one request, and returns the controller's refusal, if any. */
+  Optional<String> trySwitchover() {
+    return tryChange(
+        awaitControllerLeader(), new ChangeRegionsRequest(Action.SWITCH_OVER, epoch, List.of()));
+  }
+
+  private Optional<String> tryChange(Machine leader, ChangeRegionsRequest change) {
+    CompletableFuture<Optional<String>> response = new CompletableFuture<>();
+    SingleRequest.sendRequest(
+        host,
+        eventLoop,
+        leader,
+        FrameType.CHANGE_REGIONS,
+        change,
+        _ -> response.complete(Optional.empty()),
+        (_, error) -> response.complete(Optional.of(error.message())));
+    return scenario.awaitResult(response);
   }
 
   boolean hasStandby() {
