@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param plan null if the request's version covers it
  * @param topology the newest that the node's replicas have applied; null except in the response to
  *     a query, and from a node of release 0.4.0
+ * @param storeFailure why the broker's replica cannot use its group's object store; empty if it
+ *     can, and from a node of release 0.4.0
  */
 public record RegionReport(
     NodeDescriptor node,
@@ -26,7 +28,8 @@ public record RegionReport(
     @Nullable ReplicaReport broker,
     @Nullable ReplicaReport controller,
     @Nullable RegionPlan plan,
-    @Nullable Topology topology)
+    @Nullable Topology topology,
+    String storeFailure)
     implements Encodable {
   /** {@code groupId} is that of the node, or {@link Region#CONTROLLER}. */
   public Optional<ReplicaReport> findReplica(int groupId) {
@@ -42,7 +45,8 @@ public record RegionReport(
         source.readBoolean() ? ReplicaReport.decode(source) : null,
         source.readBoolean() ? ReplicaReport.decode(source) : null,
         source.readBoolean() ? RegionPlan.decode(source) : null,
-        source.isReadable() ? Topology.decode(source) : null);
+        source.isReadable() && source.readBoolean() ? Topology.decode(source) : null,
+        source.isReadable() ? Wire.readString(source) : "");
   }
 
   @Override
@@ -56,8 +60,7 @@ public record RegionReport(
     Wire.writeOptional(target.writeBoolean(isFenced), broker);
     Wire.writeOptional(target, controller);
     Wire.writeOptional(target, plan);
-    if (topology != null) {
-      topology.encode(target);
-    }
+    Wire.writeOptional(target, topology);
+    Wire.writeString(target, storeFailure);
   }
 }

@@ -318,6 +318,30 @@ final class RegionCoordinator {
           "the standby of %s is %d ms behind; expected at most %d ms"
               .formatted(name, lagMs, RegionPlan.MAX_SWITCHOVER_LAG_MS));
     }
+    if (groupId != Region.CONTROLLER) {
+      checkObjectStore(groupId);
+    }
+  }
+
+  /** If the leader cannot use the store either, a switchover makes nothing worse. */
+  private void checkObjectStore(int groupId) {
+    boolean hasLeaderFailure =
+        store.getLocalRegion().listMembers(groupId).stream()
+            .flatMap(node -> gossip.findReport(node, /* isRemote= */ false).stream())
+            .filter(
+                report -> report.findReplica(groupId).filter(ReplicaReport::isLeader).isPresent())
+            .anyMatch(report -> !report.storeFailure().isEmpty());
+    for (NodeDescriptor node : store.getRemoteRegion().listMembers(groupId)) {
+      String failure =
+          gossip.findReport(node, /* isRemote= */ true).map(RegionReport::storeFailure).orElse("");
+      if (!failure.isEmpty() && !hasLeaderFailure) {
+        throw newDelay(
+            "node "
+                + node.nodeId()
+                + " of the standby region cannot use the object store: "
+                + failure);
+      }
+    }
   }
 
   /** Omits the nodes that lack the newest plan, whose voters the handovers will name. */
@@ -362,6 +386,8 @@ final class RegionCoordinator {
           || report.clusterId() == null
           || hasReplicaInState(report, State.INCOMPLETE)) {
         problems.add(name + " has no complete copy yet");
+      } else if (!report.storeFailure().isEmpty()) {
+        problems.add(name + " cannot use the object store: " + report.storeFailure());
       }
     }
     return problems;

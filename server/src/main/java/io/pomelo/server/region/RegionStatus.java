@@ -67,7 +67,10 @@ final class RegionStatus {
                         position -> position))
             .orElse(null),
         exchange.knownVersion().covers(plan.version()) ? null : plan,
-        exchange.clusterId() == null ? findAppliedTopology().orElse(null) : null);
+        exchange.clusterId() == null ? findAppliedTopology().orElse(null) : null,
+        host.findBrokerReplica()
+            .map(replica -> replica.getStateMachine().getArchive().findUploadFailure())
+            .orElse(""));
   }
 
   private Optional<Topology> findAppliedTopology() {

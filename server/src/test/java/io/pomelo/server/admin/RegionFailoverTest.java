@@ -48,7 +48,8 @@ class RegionFailoverTest {
               replica,
               replica,
               plan,
-              /* topology= */ null));
+              /* topology= */ null,
+              /* storeFailure= */ ""));
     }
 
     RegionFailover failover =

@@ -51,7 +51,8 @@ class RegionViewTest {
               replica,
               groupId == 0 ? replica : null,
               plan,
-              /* topology= */ null));
+              /* topology= */ null,
+              /* storeFailure= */ ""));
     }
     return new RegionView(NodeConnector.UNSECURED, clusterId, plan, reports);
   }

@@ -52,7 +52,6 @@ class ArchiveScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "archive-successor-lacks-store", message = "the refusal")
   void switchoverWaitsUntilTheStandbyHasTheStore() {
     SecondRegion regions = new SecondRegion(scenario);
     uploadMessages(regions.getPrimary());
