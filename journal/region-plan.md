@@ -30,4 +30,8 @@ Four bugs had one cause: a node acted on a region plan that lacked something. Th
 `RegionSeedsTest` draws ten steps for each seed from `standby add`, `remove`, `switchover` and `failover`, `add-group`, rebuilt nodes, a node that misses a switchover, and link failures.
 The steps run one after the other, with sends to every group in between. `rejoin` is not among them, because the simulated file system cannot rename a directory.
 
+Of the 12 default seeds, 4 fail if every replica follows a failover, 2 if the leader does not compare its plan, and 2 if a removal ignores an unfinished switchover. With the fixes, 40 seeds pass.
+
+Two scenarios first passed with their fix reverted. An added group got the plan before its first election, and witnesses raised a restored group's term before the plan arrived. Both now control that order.
+
 A wrong guess: one early seed left a rebuilt node a learner. The test had started the second region with a higher format version than the first, and the upgrade was finalized there.

@@ -35,7 +35,12 @@ final class RegionOperator {
 
   /** Adds a group, with standby nodes if there is a standby, and moves shards to it. */
   void addGroup() {
-    regions.addGroup(countGroups());
+    addGroup(/* isIsolated= */ true);
+  }
+
+  /** See {@link SecondRegion#addGroup}. */
+  void addGroup(boolean isIsolated) {
+    regions.addGroup(countGroups(), isIsolated);
     if (regions.hasStandby()) {
       regions.addStandby();
     }

@@ -3,11 +3,13 @@ package io.pomelo.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.region.RegionPlan;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.simulation.cluster.Disk;
 import io.pomelo.simulation.cluster.Machine;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,18 +55,30 @@ class RegionPlanScenarioTest {
     List<Machine> machines = SecondRegion.selectGroup(operator.regions.getPrimary(), 1);
     List<Runnable> starts = machines.stream().map(Scenario::stopNode).toList();
 
-    // Each node has the region plan before the next one starts, and so before the election.
+    // Each node has the region plan before an election or a witness can raise its term.
+    List<Machine> others = SecondRegion.selectGroup(operator.regions.getPrimary(), 0);
+    Runnable healLinks = SecondRegion.blockLinks(machines, others);
+    RegionPlan plan =
+        Objects.requireNonNull(operator.regions.fetchReport(others.getFirst()).plan());
     for (int index = 0; index < machines.size(); index++) {
       NodeConfig config = machines.get(index).getConfig();
       Disk disk = machines.get(index).getDisk();
-      disk.restoreImage(backup.get(config.nodeId()), /* isInPlace= */ false);
+      disk.restoreImage(backup.get(config.nodeId()), /* isInPlace= */ true);
       disk.getFileSystem().deleteRecursively(config.getPlanFile());
       disk.getFileSystem().deleteRecursively(config.dataDirectory().resolve("regions"));
+      disk.eraseWitnesses();
       starts.get(index).run();
       operator.scenario.runForMs(100);
       operator.scenario.cluster.offerPlan(1);
-      operator.scenario.runForMs(2000);
+      operator.scenario.runForMs(100);
+      operator.regions.sendPlan(machines.get(index), plan);
+      operator.scenario.runForMs(100);
+      assertThat(operator.regions.fetchReport(machines.get(index)).plan()).isNotNull();
+      assertThat(Scenario.getReplica(machines.get(index)).getRegion().getEpoch().voters())
+          .as("the voters that a failover has imposed")
+          .isEmpty();
     }
+    healLinks.run();
 
     operator.checkRegions();
   }

@@ -88,7 +88,7 @@ class RegionSeedsTest {
   private static void runStep(Step step, RegionOperator operator, SeededRandom random) {
     SecondRegion regions = operator.regions;
     switch (step) {
-      case ADD_GROUP -> operator.addGroup();
+      case ADD_GROUP -> operator.addGroup(/* isIsolated= */ random.nextBoolean());
       case REBUILD_NODE ->
           operator.rebuildNode(
               random.chooseElement(operator.scenario.cluster.listMachinesInService()));

@@ -163,8 +163,12 @@ final class SecondRegion {
     scenario.runForMs(10);
   }
 
-  /** Adds a spare group in the primary region, as {@code cluster add-group} does. */
-  void addGroup(int groupId) {
+  /**
+   * Adds a spare group in the primary region, as {@code cluster add-group} does.
+   *
+   * @param isIsolated whether the group elects a leader before another node can reach it
+   */
+  void addGroup(int groupId, boolean isIsolated) {
     scenario.cluster.assignSpareGroup(groupId, getPrimary());
     List<NodeDescriptor> nodes = scenario.cluster.tryEnlistGroup(groupId).orElseThrow();
     repeatRequest(
@@ -174,7 +178,15 @@ final class SecondRegion {
             nodes.stream().map(NodeDescriptor::toMetadata).toList(),
             nodes.stream().map(NodeDescriptor::directoryId).toList()),
         () -> scenario.cluster.getTopology().findGroup(groupId) != null);
+    ReplicaGroup group = scenario.cluster.getBrokerGroups().get(groupId);
+    List<Machine> others =
+        scenario.cluster.listServers().stream()
+            .filter(machine -> isIsolated && !group.getMachines().contains(machine))
+            .toList();
+    Runnable healLinks = blockLinks(group.getMachines(), others);
     scenario.cluster.offerPlan(groupId);
+    scenario.runUntil("the added group has a leader", () -> group.findLeader().isPresent());
+    healLinks.run();
     awaitPrimary();
   }
 
@@ -284,12 +296,16 @@ final class SecondRegion {
             List.of());
     // The two regions continue the same log differently from here on.
     scenario.cluster.forgetHistory();
+    sendPlan(machine, next);
+    epoch = next.getEpoch();
+  }
+
+  void sendPlan(Machine machine, RegionPlan plan) {
     sendRequest(
         machine,
         FrameType.EXCHANGE_REGIONS,
-        new ExchangeRegionsRequest(report.clusterId(), next.version(), next, null),
+        new ExchangeRegionsRequest(scenario.cluster.getClusterId(), plan.version(), plan, null),
         _ -> {});
-    epoch = next.getEpoch();
   }
 
   private void repeatRequest(FrameType type, Encodable request, BooleanSupplier isDone) {
