@@ -7,6 +7,8 @@ import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.simulation.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Of the two nodes with an entry, one is erased and one stops. Expected: no leader until the
@@ -49,6 +51,26 @@ class MembershipTest extends ThreeNodeTestBase {
     }
     group.getNodes().forEach(SimulatedNode::cutPower);
     group.clearFaults();
+    fixture.assertConvergence();
+    assertVoters(group.getNodes());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void groupOfFiveKeepsAMajorityOfThreeWhileTwoNodesAreRebuilt(long seed) {
+    fixture = new GroupFixture(seed, 5);
+    group = fixture.group;
+    assignRoles();
+    for (SimulatedNode<CheckedMachine> node : List.of(follower, otherFollower)) {
+      node.eraseDisk();
+      node.start();
+    }
+
+    group.runWhileChecking(
+        "the group has four voters or more",
+        5000,
+        () -> leader.getStatus().membership().voters().size() >= 4);
+
     fixture.assertConvergence();
     assertVoters(group.getNodes());
   }

@@ -332,18 +332,24 @@ public final class Leader implements RoleState {
         && progress.getMaxFormatVersion() >= group.getFormatVersion();
   }
 
-  /** A replaced directory takes two changes: the old voter leaves, and then the new one joins. */
+  /**
+   * A replaced directory takes two changes: the old voter leaves, and then the new one joins. It
+   * leaves only an odd number of voters, because the majority would otherwise shrink.
+   */
   private void promoteLearners() {
     for (Replicator replicator : quorum.getReplicators()) {
       FollowerProgress progress = replicator.getProgress();
       if (progress != null && isPromotable(progress.getVoter().nodeId())) {
         Membership current = group.getMembership();
         int nodeId = progress.getVoter().nodeId();
-        changeMembership(
-            current.learnerIds().contains(nodeId)
-                ? current.putVoter(progress.getVoter())
-                : current.putLearner(nodeId));
-        return;
+        if (current.learnerIds().contains(nodeId)) {
+          changeMembership(current.putVoter(progress.getVoter()));
+          return;
+        }
+        if (current.voters().size() % 2 == 1) {
+          changeMembership(current.putLearner(nodeId));
+          return;
+        }
       }
     }
   }
