@@ -32,7 +32,7 @@ Only the chosen options were built.
 | R6 | Routes are up to 30 s old | Every node forwards | `RequestSequenceTest`, `LeaderFailureTest` |
 | R7 | A disconnected consumer uses its lock for 30 s | Replicated locks of 33 s | `SelfAssignmentTest`, `RequestSequenceTest.lockOutlivesItsConnectionAndGuardsTheOffset` |
 | R8 | Offset commits carry no client id | The connection's id is used, and only a lock's holder commits. Pulls are not restricted: a client handles nothing without its lock, and tools pull too | The same |
-| R9 | 4.9.8 takes any error of an offset query for "no offset" | Its connection is closed instead. A new group's first pull commits its start | `MajorityLossTest`, `RequestSequenceTest.newGroupOfALongQueueKeepsTheOffsetOfItsFirstPull` |
+| R9 | 4.9.8 takes any error of an offset query for "no offset" | A subscribed consumer gets the offset -2 instead, and any other connection is closed. A new group's first pull commits its start | `MajorityLossTest`, `RequestSequenceTest.newGroupOfALongQueueKeepsTheOffsetOfItsFirstPull` |
 | R10 | Clients adopt any next offset, and drop what follows an undecodable message | Only a confirmed leader declares an offset invalid. Bodies and properties are always decodable | `PullConsumerScenarioTest`, `RequestSequenceTest.onlyValidCompressedBodiesAreStored`, `SharedTopicTest` |
 | R11 | A consumer that is missing from a member list drops its queues | It gets an error until its heartbeat arrives | `RequestSequenceTest.memberListIsAnErrorUntilTheCallerIsInIt` |
 | R12 | An orderly consumer that gives up sends the message to its retry topic | It is dead-lettered | `PushConsumerScenarioTest.orderlyConsumerDeadLettersAfterItsLastAttempt` |

@@ -12,6 +12,6 @@
   | With all home nodes down, the route's master was dead | Another owner's node becomes the master, for clients that name the broker in their requests |
 
 - **Rejected:** A lock response with only the healthy owner's queues. The client stops pulling the omitted ones until its next renewal, so an election would make timers up to 20 s late.
-- **Test:** `HomeGroupOutageTest`. No test asserts the lock request's error. With client 4.9.8 it once failed in the suite: a push consumer got nothing for 70 s after the last home node was killed. The cause is unknown.
+- **Test:** `HomeGroupOutageTest`. No test asserts the lock request's error. Its failures with client 4.9.8 were [another bug](remoting-slow-offset-query-stalls-pulls.md).
 - **Limits:** A Java client before 4.9.5 keeps the dead master, since another group's node would take its requests for those of its own broker. A client finds the new master only at its next route query.
   Uncached pulls of all owners share 64 reads on a node, so more pulls than that of an unavailable owner delay the others (from reading; not run).

@@ -11,7 +11,6 @@ import io.pomelo.connector.cluster.OwnerRequests;
 import io.pomelo.connector.message.StoreLocation;
 import io.pomelo.connector.request.Failures;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
 import io.pomelo.protocol.consumer.CommitOffsetsResponse;
@@ -46,6 +45,12 @@ import java.util.function.LongConsumer;
 final class OffsetService {
   /** A broadcast consumer that has not pulled here in this time is blocked, or uses a follower. */
   private static final Duration BROADCAST_ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(2);
+
+  /**
+   * A client closes its connection after 5 s without a response. Its pulls of all other queues then
+   * wait for their timeout of 30 s.
+   */
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(4);
 
   /** An older message has waited behind a transaction, or its producer's clock is slow. */
   private static final long MAX_SEND_DURATION_MS = 1000;
@@ -221,50 +226,52 @@ final class OffsetService {
 
   private CompletableFuture<RemotingResponse> handleQuery(RemotingRequest request) {
     ClientSession session = sessions.getSession(request);
-    return gateway
-        .applyToQueue(
-            request.getQueue(),
-            (queue, base) -> readStartOffset(request, session, queue, base),
-            createResponse(0))
-        .exceptionallyCompose(
-            failure ->
-                skipsQueueAtNegativeOffset(request, session) && lacksQueue(request)
-                    ? CompletableFuture.completedFuture(createResponse(FAILED_QUERY_OFFSET))
-                    : CompletableFuture.failedFuture(failure))
-        .whenComplete(
-            (_, failure) -> {
-              // An older client takes any error for "no offset", and then skips the queue's
-              // backlog.
-              if (failure != null
-                  && request.getHeader().version() < RemotingHeader.VERSION_5_5_1
-                  && !(Failures.unwrapFailure(failure) instanceof PomeloException e
-                      && e.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND)) {
-                request.getConnection().close();
+    CompletableFuture<RemotingResponse> query =
+        gateway
+            .applyToQueue(
+                request.getQueue(),
+                (queue, base) -> readStartOffset(request, session, queue, base),
+                createResponse(0))
+            .copy();
+    gateway
+        .getRuntime()
+        .schedule(
+            QUERY_TIMEOUT,
+            () -> {
+              if (!query.isDone()) {
+                query.completeExceptionally(
+                    new RemotingException(
+                        ResponseCode.SERVICE_NOT_AVAILABLE,
+                        "the queue's broker group has not reported its offset within %d ms"
+                            .formatted(QUERY_TIMEOUT.toMillis())));
               }
             });
+    return query.exceptionallyCompose(failure -> answerFailedQuery(request, session, failure));
+  }
+
+  /** An older client takes any error for "no offset", and then skips the queue's backlog. */
+  private static CompletableFuture<RemotingResponse> answerFailedQuery(
+      RemotingRequest request, ClientSession session, Throwable failure) {
+    if (request.getHeader().version() < RemotingHeader.VERSION_5_5_1
+        && !Failures.hasErrorCode(failure, ErrorCode.TOPIC_NOT_FOUND)) {
+      if (skipsQueueAtNegativeOffset(request, session)) {
+        return CompletableFuture.completedFuture(createResponse(FAILED_QUERY_OFFSET));
+      }
+      request.getConnection().close();
+    }
+    return CompletableFuture.failedFuture(failure);
   }
 
   /**
-   * Returns whether the client is an older one whose next rebalance repeats the query. Any other
-   * consumer would keep a negative offset.
+   * Returns whether the client's next rebalance repeats the query. Any other consumer would keep a
+   * negative offset.
    */
   private static boolean skipsQueueAtNegativeOffset(
       RemotingRequest request, ClientSession session) {
     ConsumerData consumer = session.findConsumer(request.getGroup());
-    return request.getHeader().version() < RemotingHeader.VERSION_5_5_1
-        && consumer != null
+    return consumer != null
         && consumer.subscriptionTable().containsKey(request.getTopic())
         && (consumer.isPushConsumer() || session.mayHaveLitePullConsumer());
-  }
-
-  /** A route can list a queue whose split is announced, or was withdrawn. */
-  private boolean lacksQueue(RemotingRequest request) {
-    return gateway.getMetadata().findTopic(request.getTopic()) != null
-        && request.getLong("queueId")
-            >= gateway
-                .getQueues()
-                .getTopic(request.getTopic(), request.getBrokerName())
-                .getNumberCount();
   }
 
   private CompletableFuture<RemotingResponse> readStartOffset(
