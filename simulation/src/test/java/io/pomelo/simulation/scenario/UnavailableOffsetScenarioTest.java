@@ -57,6 +57,10 @@ class UnavailableOffsetScenarioTest {
     channel.setClientVersion(clientVersion);
     assertThat(sendRequest(RequestCode.HEART_BEAT, Map.of(), HEARTBEAT).code())
         .isEqualTo(ResponseCode.SUCCESS);
+    for (int queueId = 0; queueId < 2; queueId++) {
+      assertThat(sendRequest(RequestCode.QUERY_CONSUMER_OFFSET, createFields(queueId), "").code())
+          .isEqualTo(ResponseCode.SUCCESS);
+    }
     var _ = scenario.beginMajorityOutage();
     machines.stream().skip(1).forEach(Scenario::stopNode);
     scenario.runForMs(3000);
