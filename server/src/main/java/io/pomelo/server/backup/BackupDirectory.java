@@ -182,7 +182,7 @@ public final class BackupDirectory {
       Objects.requireNonNull(findObjects()).acquireHolds(number, manifest);
     }
     recordOwner(manifest.decodePlan().clusterId());
-    files.writeFile(
+    files.createFile(
         formatManifestName(number),
         MANIFEST_FORMAT.encode(
             target -> target.writeBytes(JsonMapper.shared().writeValueAsBytes(manifest))));
@@ -289,7 +289,7 @@ public final class BackupDirectory {
     List<Integer> keptNumbers = listNumbers();
     BackupObjects objects = findObjects();
     if (objects != null) {
-      objects.releaseHolds(keptNumbers);
+      objects.releaseHolds(keptNumbers, files);
     }
     if (keptNumbers.size() > intactCount) {
       return;

@@ -14,6 +14,9 @@ interface BackupFiles {
   /** Creates the directory, and keeps other writers out until the result is closed. */
   Closeable lockForWriting() throws IOException;
 
+  /** Throws if another writer may have taken the lock since {@link #lockForWriting}. */
+  default void confirmLock() throws IOException {}
+
   /**
    * Returns the names of the files directly in {@code directory}, which is empty or has its slash.
    */
@@ -30,6 +33,11 @@ interface BackupFiles {
 
   /** The file appears whole or not at all, and is durable after {@link #syncDirectory}. */
   void writeFile(String name, ByteBuf content) throws IOException;
+
+  /** Like {@link #writeFile}, for a name that a writer has chosen under its lock. */
+  default void createFile(String name, ByteBuf content) throws IOException {
+    writeFile(name, content);
+  }
 
   void deleteFiles(List<String> names) throws IOException;
 

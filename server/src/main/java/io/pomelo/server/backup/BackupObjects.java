@@ -5,6 +5,7 @@ import io.pomelo.storage.archive.Manifest;
 import io.pomelo.storage.archive.ManifestTree;
 import io.pomelo.storage.object.ObjectStore;
 import io.pomelo.storage.object.ObjectStoreException;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -31,10 +32,11 @@ public record BackupObjects(ObjectStore store) {
   }
 
   /** Deletes the holds of all backups but {@code keptNumbers}. */
-  void releaseHolds(List<Integer> keptNumbers) throws ObjectStoreException {
+  void releaseHolds(List<Integer> keptNumbers, BackupFiles files) throws IOException {
     for (String key : store.listAllKeys(ArchiveHolds.PREFIX)) {
       Matcher hold = HOLD_KEY.matcher(key);
       if (hold.matches() && !keptNumbers.contains(Integer.valueOf(hold.group(1)))) {
+        files.confirmLock();
         store.deleteObjects(List.of(key));
       }
     }

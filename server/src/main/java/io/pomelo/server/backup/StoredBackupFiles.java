@@ -11,17 +11,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -29,50 +23,27 @@ import org.jspecify.annotations.Nullable;
 final class StoredBackupFiles implements BackupFiles {
   private static final String PREFIX = "backups/";
 
-  /** A store has no locks. A writer adds a lease {@code TIME_MS-UUID} here at each renewal. */
-  private static final String LEASE_DIRECTORY = "leases/";
-
-  private static final Pattern LEASE_NAME = Pattern.compile("(\\d{1,18})-([-\\p{XDigit}]{36})");
-  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(15);
-
-  /** Outlasts the copies on the nodes of a command that has died. */
-  private static final Duration LEASE_DURATION = BackupJobs.IDLE_TIMEOUT.multipliedBy(2);
-
   private final ObjectStore store;
 
   /** The chunks that existed at the first {@link #hasFile}, which saves a request for each. */
   private @Nullable Set<String> chunkNames;
 
+  private volatile @Nullable BackupLease lease;
+
   StoredBackupFiles(ObjectStore store) {
     this.store = store;
   }
 
-  /** Of two writers that start together, at least one finds the other's lease. */
   @Override
   public Closeable lockForWriting() throws IOException {
-    String writerId = UUID.randomUUID().toString();
-    ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor();
-    Closeable lock =
-        () -> {
-          renewals.close();
-          deleteLeases(lease -> lease.group(2).equals(writerId));
-        };
-    writeLease(writerId);
-    deleteLeases(
-        lease ->
-            Long.parseLong(lease.group(1)) + LEASE_DURATION.toMillis()
-                < System.currentTimeMillis());
-    if (!listLeases(lease -> !lease.group(2).equals(writerId)).isEmpty()) {
-      lock.close();
-      throw new IOException(
-          "another backup is being written to %s, or was interrupted less than %d s ago"
-              .formatted(locateFile(""), LEASE_DURATION.toSeconds()));
-    }
-    long intervalMs = RENEWAL_INTERVAL.toMillis();
-    var _ =
-        renewals.scheduleWithFixedDelay(
-            () -> renewLease(writerId), intervalMs, intervalMs, TimeUnit.MILLISECONDS);
-    return lock;
+    BackupLease acquired = BackupLease.acquireLease(store, PREFIX);
+    lease = acquired;
+    return acquired;
+  }
+
+  @Override
+  public void confirmLock() throws IOException {
+    Objects.requireNonNull(lease, "the backups are not locked").renewLease();
   }
 
   @Override
@@ -133,10 +104,29 @@ final class StoredBackupFiles implements BackupFiles {
             content, content.readerIndex(), content.readableBytes(), /* copy= */ false));
   }
 
+  /** A writer can lose its lease at any time, so the store decides which of two files exists. */
+  @Override
+  public void createFile(String name, ByteBuf content) throws IOException {
+    byte[] bytes = ByteBufUtil.getBytes(content);
+    store.putObjectIfAbsent(PREFIX + name, bytes);
+    if (!Arrays.equals(readRange(name, 0, bytes.length + 1), bytes)) {
+      throw new IOException(
+          "another command has written " + locateFile(name) + "; repeat this one");
+    }
+    try {
+      confirmLock();
+    } catch (IOException e) {
+      // The next writer may have deleted the files that it refers to.
+      store.deleteObjects(List.of(PREFIX + name));
+      throw e;
+    }
+  }
+
   @Override
   public void deleteFiles(List<String> names) throws IOException {
     for (List<String> batch :
         names.stream().gather(Gatherers.windowFixed(ObjectStore.MAX_KEY_COUNT)).toList()) {
+      confirmLock();
       store.deleteObjects(batch.stream().map(name -> PREFIX + name).toList());
     }
   }
@@ -156,29 +146,5 @@ final class StoredBackupFiles implements BackupFiles {
   @Override
   public String locateFile(String name) {
     return store.formatUrl(PREFIX + name);
-  }
-
-  private void writeLease(String writerId) throws IOException {
-    writeFile(LEASE_DIRECTORY + System.currentTimeMillis() + "-" + writerId, Unpooled.EMPTY_BUFFER);
-  }
-
-  private void renewLease(String writerId) {
-    try {
-      writeLease(writerId);
-    } catch (IOException _) {
-      // If another writer takes over and deletes chunks, the manifest's writer finds them missing.
-    }
-  }
-
-  private List<String> listLeases(Predicate<Matcher> filter) throws IOException {
-    return listFiles(LEASE_DIRECTORY).stream()
-        .map(LEASE_NAME::matcher)
-        .filter(lease -> lease.matches() && filter.test(lease))
-        .map(lease -> LEASE_DIRECTORY + lease.group())
-        .toList();
-  }
-
-  private void deleteLeases(Predicate<Matcher> filter) throws IOException {
-    deleteFiles(listLeases(filter));
   }
 }
