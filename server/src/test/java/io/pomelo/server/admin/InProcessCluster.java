@@ -3,8 +3,10 @@ package io.pomelo.server.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.PomeloClient;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.config.Setting;
 import io.pomelo.server.layout.ClusterLayout;
 import io.pomelo.server.layout.FreePorts;
 import io.pomelo.server.support.ConcurrentTasks;
@@ -31,6 +33,16 @@ public final class InProcessCluster implements AutoCloseable {
   /** Adds a group that owns no keys. */
   void addGroup() throws IOException {
     ClusterBootstrap.addGroups(NodeConnector.UNSECURED, listAddresses(), startGroups(1));
+  }
+
+  /** Adds a spare. It does not restart when it gets a group, and so opens no replica. */
+  void addSpare() throws IOException {
+    InProcessNode spare = createNode(nodes.size());
+    spare.settings.set(Setting.GROUP_ID, NodeConfig.formatGroupId(NodeMetadata.NO_GROUP));
+    spare.start();
+    nodes.add(spare);
+    NodeRegistration.registerNodes(
+        NodeConnector.UNSECURED, fetchView(0).plan(), List.of(spare.fetchStatus()));
   }
 
   private List<HostPort> startGroups(int groupCount) throws IOException {

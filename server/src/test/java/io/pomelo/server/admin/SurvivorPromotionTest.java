@@ -6,7 +6,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.Message;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.ProducerOptions;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
@@ -21,6 +26,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +50,61 @@ class SurvivorPromotionTest {
 
       assertThat(hasRefused).isTrue();
       cluster.awaitHealth();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "core-promotion-ignores-replaced-member", message = "has an intact log")
+  void replacedVoterWithTheNewestLogIsPromoted() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster()) {
+      replaceNodeThatKeepsVoting(cluster);
+      cluster.stopNode(1);
+      sendMessage(cluster);
+      cluster.eraseNodes(0, 1);
+      cluster.stopNode(3);
+      cluster.startNode(3);
+
+      assertThat(promoteGroup(cluster)).isEqualTo(2);
+
+      assertThat(cluster.fetchView(0).findLeader(0)).isPresent();
+      sendMessage(cluster);
+    }
+  }
+
+  /** Node 3 replaces node 2, but opens no replica, so node 2 returns as a voter. */
+  private static void replaceNodeThatKeepsVoting(InProcessCluster cluster) throws IOException {
+    cluster.startCluster(1);
+    cluster.addSpare();
+    try (PomeloClient client = cluster.openClient()) {
+      AdminClient admin = client.newAdminClient();
+      admin.createTopic("orders", 1);
+      cluster.stopNode(2);
+      admin.getCluster().changeSettings(Map.of("replacement-delay", "3s"));
+      InProcessCluster.awaitAssertion(
+          () -> assertThat(cluster.fetchView(3).getNode(3).hasGroup()).isTrue());
+      admin.getCluster().changeSettings(Map.of("replacement-delay", "never"));
+    }
+    cluster.startNode(2);
+  }
+
+  /** Returns the id of the survivor of group 0. */
+  private static int promoteGroup(InProcessCluster cluster) throws IOException {
+    InProcessCluster.awaitAssertion(
+        () -> {
+          ClusterView view = cluster.fetchView(2);
+          assertThat(view.listRaftGroupIds()).noneMatch(view::isLeaderKnown);
+        });
+    SurvivorPromotion promotion =
+        SurvivorPromotion.preparePromotion(cluster.fetchView(2), List.of(), List.of());
+    promotion.promoteSurvivors(InProcessCluster.TIMEOUT);
+    return promotion.getSurvivors().getFirst().nodeId();
+  }
+
+  private static void sendMessage(InProcessCluster cluster) {
+    try (PomeloClient client = cluster.openClient()) {
+      client
+          .newProducer(ProducerOptions.DEFAULT.withSendTimeout(InProcessCluster.TIMEOUT))
+          .send(Message.builder("orders").build());
     }
   }
 

@@ -23,6 +23,7 @@ public final class InvariantChecker implements ClusterObserver {
 
   private final Kernel kernel;
   private final int replicaCount;
+  private final ReleaseChecker releases;
   private final Map<Term, Machine> leadersByTerm = new HashMap<>();
   private final Map<Integer, GroupHistory> historiesByGroupId = new HashMap<>();
   private final Map<Machine, BrokerAudit> audits = new LinkedHashMap<>();
@@ -30,10 +31,12 @@ public final class InvariantChecker implements ClusterObserver {
   public InvariantChecker(Kernel kernel, int replicaCount) {
     this.replicaCount = replicaCount;
     this.kernel = kernel;
+    releases = new ReleaseChecker(kernel, replicaCount);
   }
 
   @Override
   public void onPolled(Machine machine, NodeReplicas replicas) {
+    releases.onPolled(machine, replicas);
     int groupId = machine.getConfig().groupId();
     Replica<Broker> replica = replicas.getBrokerReplica();
     checkLeader(machine, groupId, replica);
@@ -56,6 +59,7 @@ public final class InvariantChecker implements ClusterObserver {
 
   @Override
   public void onPathReached(Machine machine, RecoveryPath path) {
+    releases.onPathReached(machine, path);
     BrokerAudit audit = audits.get(machine);
     if (path == RecoveryPath.ELECTION_WON && audit != null) {
       audit.onElectionWon();

@@ -8,12 +8,15 @@ import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.RemoveSpareRequest;
+import io.pomelo.raft.config.Membership;
+import io.pomelo.raft.config.Voter;
 import io.pomelo.server.NodeReplicas;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.simulation.kernel.EventLoop;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.SimulatedProcess;
 import io.pomelo.simulation.network.Host;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +66,29 @@ public final class ClusterOperator {
     applyChange(
         FrameType.REMOVE_SPARE,
         new RemoveSpareRequest(createOperationId(), machine.getConfig().nodeId()));
+  }
+
+  /** Promotes both replicas of the first of {@code voters}, which must all run. */
+  public void promoteSurvivor(List<Machine> voters, List<Integer> learnerIds) {
+    Membership membership =
+        new Membership(
+            voters.stream()
+                .map(
+                    machine ->
+                        machine.findInstance().flatMap(NodeInstance::findDescriptor).orElseThrow())
+                .map(node -> new Voter(node.nodeId(), node.directoryId()))
+                .toList(),
+            learnerIds);
+    for (boolean isController : List.of(false, true)) {
+      SingleRequest.sendRequest(
+          host,
+          eventLoop,
+          voters.getFirst(),
+          FrameType.FORCE_MEMBERSHIP,
+          target -> membership.encode(target.writeBoolean(isController)),
+          _ -> {},
+          (_, error) -> kernel.failRun("the promotion was refused: " + error));
+    }
   }
 
   /** Runs the simulation until the controller has the value. */

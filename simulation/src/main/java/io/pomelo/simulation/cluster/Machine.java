@@ -44,6 +44,7 @@ public final class Machine implements SimulatedProcess.Observer {
   private int maxFormatVersion = FormatVersion.CURRENT;
   private int processFormatVersion;
   private int restartBlockCount;
+  private long drainNanos;
   private boolean isFetchingSnapshot;
 
   Machine(
@@ -136,6 +137,15 @@ public final class Machine implements SimulatedProcess.Observer {
   /** Sets the version that the node supports from its next start on. */
   public void setMaxFormatVersion(int maxFormatVersion) {
     this.maxFormatVersion = maxFormatVersion;
+  }
+
+  /** Delays each restart that the node requests, as the drain of RocketMQ clients does. */
+  public void setDrainNanos(long drainNanos) {
+    this.drainNanos = drainNanos;
+  }
+
+  long getDrainNanos() {
+    return drainNanos;
   }
 
   ReplicaLimits getLimits() {

@@ -79,6 +79,14 @@ public final class NodeInstance {
     }
   }
 
+  private void drainAndStop() {
+    if (machine.getDrainNanos() == 0 || findReplicas().isEmpty()) {
+      stopGracefully();
+    } else {
+      process.scheduleTask(machine.getDrainNanos(), this::stopGracefully);
+    }
+  }
+
   /** As {@link #stopGracefully}, but at once and without a leadership transfer. */
   public void closeReplicas() {
     findReplicas().ifPresent(NodeReplicas::close);
@@ -138,7 +146,7 @@ public final class NodeInstance {
                     .map(store -> store.createConnection(process))
                     .orElse(null)));
     router = newRouter;
-    var _ = newRouter.getRestartRequest().thenRun(this::stopGracefully);
+    var _ = newRouter.getRestartRequest().thenRun(this::drainAndStop);
     BootstrapPlan plan = directory.readPlan();
     if (plan != null) {
       newRouter.startReplicas(plan);
