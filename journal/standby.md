@@ -95,7 +95,7 @@ All are from three cores of a busy machine, which ran both regions and the gener
 1. Measure T24 at a 30 ms round trip with `benchmarks/standby --server`, and five replicas in three regions beside it.
 2. Add a second region to the seeded simulator's random runs under the checked workload. Scenarios, [seeds of the operator's commands](region-plan.md) and the Raft simulation cover it now. `MemoryFileSystem` cannot rename a directory, so the end of a rejoin runs on real processes only.
 3. `rejoin` asks the operator to decide the open transactions that only the old primary has. It could send their checks under the old ids instead.
-4. A standby that falls behind the primary's retained log restarts its own. Its relay is rebuilt first, but the other replicas then are together, so for a while one replica has a state.
+4. A standby replica [waits for a peer's rebuild](bugs/standby-rebuilds-replicas-together.md) for a fixed time at most, instead of observing its progress.
 5. `add-group` does not extend the standby, and `remove-group` leaves the other region's processes running. `cluster restart` restarts the primary only; upgrade the standby first, node by node.
 6. Spares do not replace standby nodes, and the standby's controller replicas are placed without zones.
 7. After a failover, the objects of the earlier owner are never deleted.

@@ -64,6 +64,36 @@ class StandbyTest {
     regions.assertConvergence();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void standbyBehindTheRetainedLogRebuildsOneReplicaAtATime(long seed) {
+    TwoRegionFixture seeded = new TwoRegionFixture(seed);
+    seeded.assertConvergence();
+    List<SimulatedNode<CheckedMachine>> standby = seeded.getStandbyNodes();
+    seeded.blockLinkBetweenRegions();
+    long endPosition = seeded.group.awaitLeader().getStatus().endPosition();
+    seeded.group.runUntil(
+        "the primary has deleted what the standby needs",
+        30_000,
+        () ->
+            seeded.getPrimaryNodes().stream()
+                .allMatch(node -> node.getStatus().startPosition() > endPosition + (1 << 20)));
+
+    seeded.group.clearFaults();
+
+    seeded.group.runUntil(
+        "all replicas of the standby are rebuilt",
+        30_000,
+        () -> {
+          assertThat(standby.stream().filter(node -> !node.getReplica().describeLog().isIntact()))
+              .as("rebuilding replicas")
+              .hasSizeLessThan(2);
+          return standby.stream()
+              .allMatch(node -> node.getStatus().appliedPosition() > endPosition);
+        });
+    seeded.assertConvergence();
+  }
+
   @Test
   void anotherReplicaRelaysWhenTheRelayHasAStalledDisk() {
     regions.assertConvergence();

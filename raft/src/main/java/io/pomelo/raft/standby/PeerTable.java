@@ -108,6 +108,20 @@ final class PeerTable {
         .orElse(GroupView.NO_NODE);
   }
 
+  /**
+   * Returns whether a replica of this region is rebuilding its state, or has a lower id and needs
+   * to, because its log ends before {@code sourceStartPosition}.
+   */
+  boolean hasPrecedingRebuild(long sourceStartPosition) {
+    return streamPeers()
+        .filter(peer -> !peer.isRemote())
+        .filter(peer -> peer.status().last().index() > 0)
+        .filter(peer -> peer.status().last().endPosition() < sourceStartPosition)
+        .anyMatch(
+            peer ->
+                peer.status().servedPosition() == 0 || peer.peerId() < context.identity().nodeId());
+  }
+
   private Optional<Peer> findBest(Predicate<Peer> filter) {
     return streamPeers()
         .filter(filter.and(peer -> peer.status().servedPosition() > 0))

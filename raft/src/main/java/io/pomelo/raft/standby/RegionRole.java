@@ -282,7 +282,13 @@ public final class RegionRole {
       case StreamMessage.Batch batch -> {
         if (isSameEpoch && peerId == sourceId && !isActive() && store.isDurable()) {
           peers.recordContact(peerId);
-          receiver.handleBatch(batch);
+          // Others wait for the relay and for a replica without a state, so those must not wait.
+          receiver.handleBatch(
+              batch,
+              () ->
+                  !RemoteNodeIds.isRemote(peerId)
+                      && hasCompleteState()
+                      && peers.hasPrecedingRebuild(batch.startPosition()));
         }
       }
     }

@@ -16,6 +16,8 @@ import io.pomelo.storage.log.LogPoint;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +29,11 @@ import org.slf4j.LoggerFactory;
 final class StreamReceiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamReceiver.class);
   private static final long DIVERGENCE_RETRY_MS = 3000;
+  private static final long REBUILD_RETRY_MS = 500;
   private static final int MAX_PENDING_MARKS = 256;
+
+  /** A peer that cannot finish its rebuild must not keep a majority of the standby behind. */
+  private static final long MAX_REBUILD_WAIT_MS = TimeUnit.MINUTES.toMillis(30);
 
   private final ReplicaContext context;
   private final CommitLog log;
@@ -44,6 +50,9 @@ final class StreamReceiver {
   private LogPoint streamStart = LogPoint.ORIGIN;
   private boolean isDiverged;
   private long retryTimeMs;
+
+  /** The end of the wait for a peer's rebuild, or 0 if the stream has continued since. */
+  private long rebuildDeadlineMs;
 
   StreamReceiver(
       ReplicaContext context,
@@ -103,14 +112,17 @@ final class StreamReceiver {
     return new LogMark(position, storedTimeMs);
   }
 
-  void handleBatch(StreamMessage.Batch batch) {
+  /** {@code hasPrecedingRebuild} tells whether to keep a state that the source cannot continue. */
+  void handleBatch(StreamMessage.Batch batch, BooleanSupplier hasPrecedingRebuild) {
     if (batch.streamId() != getStreamId()) {
       return;
     }
     LogPoint previous = batch.previous();
-    if (!containsEntry(previous) && !tryRestartLog(previous, batch.startPosition())) {
+    if (!containsEntry(previous)
+        && !tryRestartLog(previous, batch.startPosition(), hasPrecedingRebuild)) {
       return;
     }
+    rebuildDeadlineMs = 0;
     LogPoint last = appendEntries(previous, batch.entries());
     if (last == null) {
       return;
@@ -129,8 +141,12 @@ final class StreamReceiver {
     return point.index() < log.getStart().index() || log.getTerm(point.index()) == point.term();
   }
 
-  /** Returns false, and asks for an earlier point, if the source has the missing entries. */
-  private boolean tryRestartLog(LogPoint previous, long sourceStartPosition) {
+  /**
+   * Returns false, and asks for an earlier point, if the source has the missing entries. It also
+   * returns false while another replica's rebuild precedes this one.
+   */
+  private boolean tryRestartLog(
+      LogPoint previous, long sourceStartPosition, BooleanSupplier hasPrecedingRebuild) {
     if (previous.index() <= log.getLast().index()
         && previous.endPosition() <= positions.getCommitPosition()) {
       recordDivergence(previous);
@@ -138,6 +154,9 @@ final class StreamReceiver {
     }
     if (previous.endPosition() > sourceStartPosition) {
       restartStream(Objects.requireNonNullElse(log.findTermEnd(previous.term()), log.getStart()));
+      return false;
+    }
+    if (tryPostponeRebuild(hasPrecedingRebuild)) {
       return false;
     }
     LOGGER.info(
@@ -148,6 +167,26 @@ final class StreamReceiver {
         previous.endPosition());
     persistentState.beginRebuild(log);
     log.reset(previous, () -> {});
+    return true;
+  }
+
+  /**
+   * Keeps a complete state while a peer's rebuild precedes this one. The first attempt always
+   * waits, because several replicas may have become relays at once, and only one of them remains
+   * so.
+   */
+  private boolean tryPostponeRebuild(BooleanSupplier hasPrecedingRebuild) {
+    if (persistentState.isRebuilding() || log.getLast().index() == 0) {
+      return false;
+    }
+    long nowMs = context.getTimeMs();
+    if (rebuildDeadlineMs == 0) {
+      rebuildDeadlineMs = nowMs + MAX_REBUILD_WAIT_MS;
+    } else if (nowMs >= rebuildDeadlineMs || !hasPrecedingRebuild.getAsBoolean()) {
+      return false;
+    }
+    retryTimeMs = nowMs + REBUILD_RETRY_MS;
+    restartStream();
     return true;
   }
 
