@@ -4,7 +4,7 @@
 
 A group stayed on two copies until an operator ran `replace-node`, and 72 machines lose one routinely.
 
-**Invariant.** Only Raft's own single-node changes alter who votes, and only a leader with a majority makes them. A replaced node keeps its data until exactly the listed members of its group are voters.
+**Invariant.** Only Raft's own single-node changes alter who votes, and only a leader with a majority makes them. A replaced node keeps its data until exactly the listed members of its group are voters, and [have its entries](release-comparison.md).
 
 ## Mechanism
 
@@ -116,5 +116,4 @@ No run had a failed send or a violation.
 
 ## Remaining work
 
-- A replaced node whose group a restore has given up is never erased, since its copy might be the last, and health does not name it.
 - The random runs do not combine spares with restores; `SelfHealingTest` does so once. Nothing tests spares beside a standby region.

@@ -18,6 +18,7 @@ import io.pomelo.raft.replication.Follower;
 import io.pomelo.raft.replication.Leader;
 import io.pomelo.raft.replication.SlowLinkDetector;
 import io.pomelo.raft.rollback.DivergenceDetector;
+import io.pomelo.raft.rollback.LogComparison;
 import io.pomelo.raft.rollback.RestoreDetector;
 import io.pomelo.raft.rollback.WitnessedCommits;
 import io.pomelo.raft.state.GroupView;
@@ -54,6 +55,7 @@ final class RaftNode implements RoleTransitions {
   private final DivergenceDetector divergenceDetector;
   private final VoteHandler voteHandler;
   private final RestoreDetector restoreDetector;
+  private final LogComparison logComparison;
   private final GroupContact contact;
   private final ElectionBackoff electionBackoff = new ElectionBackoff();
   private final SlowLinkDetector slowLinkDetector = new SlowLinkDetector();
@@ -87,6 +89,8 @@ final class RaftNode implements RoleTransitions {
     divergenceDetector =
         new DivergenceDetector(
             context, log, persistentState, group, witnessedCommits, restoreDetector);
+    logComparison =
+        new LogComparison(context, log, persistentState, group, witnessedCommits, restoreDetector);
     voteHandler =
         new VoteHandler(
             context,
@@ -121,6 +125,7 @@ final class RaftNode implements RoleTransitions {
   void handleMessage(MessageHeader sender, PeerMessage message) {
     if (message instanceof HistoryUpdate update) {
       restoreDetector.handleUpdate(sender, update);
+      logComparison.recordHistory(sender, update);
     } else if (restoreDetector.isStartupCheckDone() && !group.isStandby()) {
       if (sender.term() > persistentState.getTerm()) {
         persistentState.setVote(sender.term(), GroupView.NO_NODE);
@@ -150,7 +155,10 @@ final class RaftNode implements RoleTransitions {
         becomeFollower(GroupView.NO_NODE);
       }
       contact.recordElectionContact(sender.nodeId());
-      voteHandler.handleRequest(sender.nodeId(), request);
+      // The candidate repeats its request.
+      if (restoreDetector.checkCandidate(sender.nodeId())) {
+        voteHandler.handleRequest(sender.nodeId(), request);
+      }
     } else if (message instanceof VoteResponse response && role instanceof Candidate candidate) {
       if (response.isGranted()) {
         contact.recordElectionContact(sender.nodeId());
@@ -363,6 +371,10 @@ final class RaftNode implements RoleTransitions {
 
   WitnessedCommits getWitnessedCommits() {
     return witnessedCommits;
+  }
+
+  LogComparison getLogComparison() {
+    return logComparison;
   }
 
   DivergenceDetector getDivergenceDetector() {

@@ -34,6 +34,7 @@ import io.pomelo.raft.message.StreamMessage;
 import io.pomelo.raft.repair.Repairer;
 import io.pomelo.raft.repair.Scrubber;
 import io.pomelo.raft.replication.Leader;
+import io.pomelo.raft.rollback.LogComparison;
 import io.pomelo.raft.snapshot.SnapshotReceiver;
 import io.pomelo.raft.standby.EpochStore;
 import io.pomelo.raft.standby.RegionRole;
@@ -432,6 +433,10 @@ public final class Replica<M extends StateMachine> implements AutoCloseable {
         getFormatVersion());
   }
 
+  public LogComparison getLogComparison() {
+    return node.getLogComparison();
+  }
+
   public RegionRole getRegion() {
     return region;
   }
@@ -612,6 +617,7 @@ public final class Replica<M extends StateMachine> implements AutoCloseable {
             node,
             node.getWitnessedCommits(),
             node.getDivergenceDetector(),
+            node.getLogComparison(),
             issues)
         .collectIssues(
             getStatus(),

@@ -6,6 +6,7 @@ import io.pomelo.raft.replication.ClockSkewMonitor;
 import io.pomelo.raft.replication.FollowerProgress;
 import io.pomelo.raft.replication.Leader;
 import io.pomelo.raft.rollback.DivergenceDetector;
+import io.pomelo.raft.rollback.LogComparison;
 import io.pomelo.raft.rollback.WitnessedCommits;
 import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.LocalHealth;
@@ -26,6 +27,7 @@ final class ReplicaDiagnosis {
   private final RoleTransitions roles;
   private final WitnessedCommits witnessedCommits;
   private final DivergenceDetector divergenceDetector;
+  private final LogComparison logComparison;
   private final List<HealthIssue> issues;
 
   ReplicaDiagnosis(
@@ -37,6 +39,7 @@ final class ReplicaDiagnosis {
       RoleTransitions roles,
       WitnessedCommits witnessedCommits,
       DivergenceDetector divergenceDetector,
+      LogComparison logComparison,
       List<HealthIssue> issues) {
     this.context = context;
     this.log = log;
@@ -46,6 +49,7 @@ final class ReplicaDiagnosis {
     this.roles = roles;
     this.witnessedCommits = witnessedCommits;
     this.divergenceDetector = divergenceDetector;
+    this.logComparison = logComparison;
     this.issues = issues;
   }
 
@@ -70,6 +74,9 @@ final class ReplicaDiagnosis {
     divergenceDetector
         .describeDivergences()
         .forEach(description -> addIssue(HealthCause.LOG_DIVERGED, description));
+    logComparison
+        .describeDivergence()
+        .ifPresent(description -> addIssue(HealthCause.LOG_DIVERGED, description));
     witnessedCommits
         .describeRecentLoss()
         .ifPresent(description -> addIssue(HealthCause.DATA_LOST, description));

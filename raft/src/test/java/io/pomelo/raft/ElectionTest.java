@@ -2,6 +2,8 @@ package io.pomelo.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.raft.message.HistoryUpdate;
+import io.pomelo.raft.message.PeerMessage;
 import io.pomelo.raft.message.VoteRequest;
 import io.pomelo.raft.message.VoteResponse;
 import io.pomelo.raft.simulation.SimulatedGroup;
@@ -196,11 +198,14 @@ class ElectionTest extends ThreeNodeTestBase {
             follower.getVoter().directoryId(),
             new LogPoint(99, 1, 4096, 0));
     for (SimulatedNode<CheckedMachine> candidate : List.of(leader, otherFollower, leader)) {
-      follower
-          .getReplica()
-          .handlePeerMessage(
-              candidate.getNodeId(),
-              encodeMessage(SimulatedGroup.CLUSTER_ID, candidate, 100, request));
+      // A running candidate answers the voter's query for its history.
+      for (PeerMessage message : List.of(new HistoryUpdate(false, List.of(), List.of()), request)) {
+        follower
+            .getReplica()
+            .handlePeerMessage(
+                candidate.getNodeId(),
+                encodeMessage(SimulatedGroup.CLUSTER_ID, candidate, 100, message));
+      }
       group.runFor(20);
       follower.cutPower();
       follower.start();

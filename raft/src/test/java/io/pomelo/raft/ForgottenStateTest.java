@@ -2,7 +2,6 @@ package io.pomelo.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.raft.message.VoteRequest;
 import io.pomelo.raft.message.VoteResponse;
 import io.pomelo.raft.simulation.SimulatedGroup;
@@ -19,9 +18,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ForgottenStateTest extends ThreeNodeTestBase {
   @ParameterizedTest
   @MethodSource("listSeeds")
-  @ExpectedFailure(
-      bug = "core-rollback-before-replacement-loses-messages",
-      message = "no node leads|command \\d+")
   void nodeRolledBackToBeforeAReplacementAsksTheNewMember(long seed) throws IOException {
     startGroup(seed);
     SimulatedNode.DiskImage image = follower.copyDisk();
@@ -48,7 +44,6 @@ class ForgottenStateTest extends ThreeNodeTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "restored-node-votes-twice", message = "candidates")
   void restoredOneOfFiveVotersVotesOnceInATermThatItsLeaderHasNotSeen() throws IOException {
     fixture = new GroupFixture(/* seed= */ 1, /* voterCount= */ 5);
     group = fixture.group;

@@ -1,7 +1,6 @@
 package io.pomelo.server;
 
 import io.pomelo.protocol.RecoveryEvent;
-import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.server.config.NodeConfig;
 import java.io.IOException;
@@ -19,6 +18,7 @@ final class GroupAssignment {
 
   private final NodeDirectory directory;
   private final CompletableFuture<Void> restartRequest = new CompletableFuture<>();
+  private boolean isReleased;
 
   GroupAssignment(NodeDirectory directory) {
     this.directory = directory;
@@ -26,6 +26,11 @@ final class GroupAssignment {
 
   CompletableFuture<Void> getRestartRequest() {
     return restartRequest;
+  }
+
+  /** Returns whether the next start erases the replicas. */
+  boolean isReleased() {
+    return isReleased;
   }
 
   /**
@@ -38,9 +43,9 @@ final class GroupAssignment {
     }
     directory.checkPlanFollowsRelease(plan);
     int groupId = directory.checkPlan(plan).groupId();
-    if (groupId == NodeMetadata.NO_GROUP && directory.hasAssignment()) {
-      // The node has been replaced, and has lost the plan with which it would open its replicas.
-      releaseDirectory(plan.clusterId(), plan.topology().version());
+    if (directory.tryRestorePlan(groupId)) {
+      LOGGER.info("Restarting with the group of the stored replica, which has been replaced");
+      restartRequest.complete(null);
       return false;
     }
     directory.writePlan(plan);
@@ -58,6 +63,7 @@ final class GroupAssignment {
    */
   void releaseDirectory(UUID clusterId, long topologyVersion) throws IOException {
     if (!restartRequest.isDone()) {
+      isReleased = true;
       directory.markReleased(clusterId, topologyVersion);
       LOGGER.warn(
           RecoveryEvent.REPLACED_NODE_RELEASED.getMarker(),

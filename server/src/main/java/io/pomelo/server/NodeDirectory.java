@@ -64,6 +64,7 @@ public final class NodeDirectory implements AutoCloseable {
   private final DataDirectory dataDirectory;
   private final ChecksummedFile planFile;
   private final ChecksummedFile releaseVersionFile;
+  private final PlanCopy planCopy;
   private final NodeDescriptor descriptor;
   private volatile String rocketMqAddress;
   private final String httpAddress;
@@ -83,6 +84,7 @@ public final class NodeDirectory implements AutoCloseable {
     this.planFile = new ChecksummedFile(fileSystem, config.getPlanFile(), PLAN_FORMAT);
     this.releaseVersionFile =
         new ChecksummedFile(fileSystem, path.resolve(RELEASE_VERSION_FILE), RELEASE_VERSION_FORMAT);
+    this.planCopy = new PlanCopy(path, fileSystem, dataDirectory.getDirectoryId());
     this.descriptor =
         new NodeDescriptor(
             config.nodeId(),
@@ -121,6 +123,7 @@ public final class NodeDirectory implements AutoCloseable {
     for (Path file :
         List.of(
             NodeConfig.resolvePlanFile(path),
+            path.resolve(PlanCopy.FILE_NAME),
             path.resolve(CONTROLLER_MARKER),
             path.resolve(ReplicaFactory.BROKER_NAME),
             path.resolve(ReplicaFactory.CONTROLLER_NAME))) {
@@ -257,9 +260,31 @@ public final class NodeDirectory implements AutoCloseable {
     }
   }
 
-  /** Returns whether the node has opened a replica in this directory. */
-  boolean hasAssignment() {
-    return dataDirectory.getAssignment() != null;
+  /**
+   * On a node that has lost its plan, restores that from its copy if the directory holds a replica
+   * of another group than {@code listedGroupId}, and returns whether it did. The replica may still
+   * be a voter, and only the plan with which it was opened names its group.
+   */
+  boolean tryRestorePlan(int listedGroupId) throws IOException {
+    if (dataDirectory.getAssignment() == null
+        || !fileSystem.exists(path.resolve(ReplicaFactory.BROKER_NAME))) {
+      return false;
+    }
+    BootstrapPlan copy = planCopy.readPlan();
+    if (copy == null && listedGroupId == NodeMetadata.NO_GROUP) {
+      throw new CorruptionException(
+          planFile.path(),
+          0,
+          "the file and its copy are damaged or missing, and the node has been replaced, so the group of its replica is unknown; once 'pomelo cluster health' reports no other problem, delete all of "
+              + path);
+    }
+    if (copy == null
+        || Objects.requireNonNull(copy.topology().findNode(descriptor.nodeId())).groupId()
+            == listedGroupId) {
+      return false;
+    }
+    writePlan(copy);
+    return true;
   }
 
   /**
@@ -366,9 +391,11 @@ public final class NodeDirectory implements AutoCloseable {
   void repairFiles(BootstrapPlan plan) throws IOException {
     dataDirectory.repairIdentity();
     planFile.writeIfDamaged(plan);
+    planCopy.updatePlan(plan);
   }
 
   void recordAssignment(BootstrapPlan plan) throws IOException {
+    planCopy.updatePlan(plan);
     dataDirectory.assignNode(plan.clusterId(), descriptor.nodeId());
   }
 

@@ -160,6 +160,16 @@ public final class NodeReplicas {
     }
   }
 
+  /**
+   * Returns whether the topology has replaced the broker replica, and all members of its group have
+   * stored its entries. Call it at each probe: it evaluates their answers to the previous call.
+   */
+  boolean checkBrokerRedundant() {
+    List<Integer> memberIds =
+        topology.get().listGroupNodes(brokerGroupId).stream().map(NodeMetadata::nodeId).toList();
+    return !memberIds.contains(nodeId) && broker.getLogComparison().compareWithMembers(memberIds);
+  }
+
   NodeReport answerProbe(
       NodeProbe probe,
       NodeProfile profile,
@@ -183,7 +193,8 @@ public final class NodeReplicas {
                         memberId, broker.getLeadership().getFollowerSilenceMs(memberId)))
             .toList(),
         maxFormatVersion,
-        TimeUnit.NANOSECONDS.toMillis(broker.getDiskWaitNanos()));
+        TimeUnit.NANOSECONDS.toMillis(broker.getDiskWaitNanos()),
+        broker.getLogComparison().describeDivergence().isPresent());
   }
 
   private Optional<NodeMonitor> findMonitor() {

@@ -417,8 +417,10 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
           READ_CHECKPOINT,
           FORCE_MEMBERSHIP,
           PAUSE_APPLY,
-          RESUME_APPLY ->
-          RecoveryRequests.handleRequest(request, body, requireReplicas());
+          RESUME_APPLY -> {
+        checkNotReleased();
+        RecoveryRequests.handleRequest(request, body, requireReplicas());
+      }
       case BOOTSTRAP -> {
         acceptPlan(request.decodeBody(body, BootstrapPlan::decode));
         request.sendResponse(_ -> {});
@@ -442,15 +444,19 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
       spareCredentialsListener.accept(probe.credentials());
     }
     long topologyVersion = plan == null ? 0 : getTopology().version();
-    // A later topology may have returned the node to its group.
-    if (node.directoryId().equals(probe.releasedDirectoryId())
-        && probe.topologyVersion() >= topologyVersion) {
+    // A later topology may have returned the node to its group, and an earlier one lacks members.
+    if (!assignment.isReleased()
+        && replicas != null
+        && replicas.checkBrokerRedundant()
+        && node.directoryId().equals(probe.releasedDirectoryId())
+        && probe.topologyVersion() == topologyVersion) {
       try {
         assignment.releaseDirectory(probe.clusterId(), probe.topologyVersion());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
     }
+    checkNotReleased();
     request.sendResponse(
         replicas == null
             ? new NodeReport(
@@ -462,13 +468,22 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
                 List.of(),
                 List.of(),
                 maxFormatVersion,
-                /* diskStallMs= */ 0)
+                /* diskStallMs= */ 0,
+                /* isDiverged= */ false)
             : replicas.answerProbe(
                 probe,
                 directory.getProfile(),
                 node.directoryId(),
                 topologyVersion,
                 maxFormatVersion));
+  }
+
+  /** Keeps the controller and a promotion from selecting a replica that is about to be erased. */
+  private void checkNotReleased() {
+    if (assignment.isReleased()) {
+      throw new PomeloException(
+          ErrorCode.REPLICA_UNAVAILABLE, describeNode() + " was replaced, and erases its replicas");
+    }
   }
 
   /** The table comes from the controller's probes, and from the log, which outlasts a restart. */
@@ -562,7 +577,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
         directory.getRocketMqAddress(),
         directory.getHttpAddress(),
         plan == null ? null : plan.clusterId(),
-        replicas == null ? null : replicas.summarizeBroker(),
+        replicas == null || assignment.isReleased() ? null : replicas.summarizeBroker(),
         replicas == null ? null : replicas.summarizeController(),
         includePlan && getPlan() != null
             ? regions.describePrimary(Objects.requireNonNull(plan))
@@ -588,8 +603,9 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
 
   @Override
   public void handlePeerMessage(PeerFrameType type, int sourceNodeId, ByteBuf message) {
-    // A spare drops messages until it has restarted with the group that sends them.
-    if (replicas != null) {
+    // A spare drops messages until it has restarted with the group that sends them. A released
+    // replica runs while the node drains its clients, but must neither vote nor store entries.
+    if (replicas != null && !assignment.isReleased()) {
       replicas.handlePeerMessage(type, sourceNodeId, message);
     }
   }

@@ -187,11 +187,11 @@ public final class NodeMonitor {
           public void onResponse(ByteBuf body) {
             NodeReport report = NodeReport.decode(body);
             liveness.recordReport(report);
-            // A member learns the topology from its group's leader, but a spare may have no
-            // connection to one.
-            boolean wasSpare =
-                report.groupId() == NodeMetadata.NO_GROUP && report.topologyVersion() > 0;
-            if ((wasSpare || !node.hasGroup())
+            // A member learns the topology from its group's leader, but a spare or a replica of
+            // another group may have no connection to one.
+            boolean hasOtherGroup =
+                report.groupId() != node.groupId() && report.topologyVersion() > 0;
+            if ((hasOtherGroup || !node.hasGroup())
                 && report.topologyVersion() < plan.topology().version()) {
               sender.sendRequest(
                   node.nodeId(), FrameType.BOOTSTRAP, plan, NodeRequestSender.IGNORE_OUTCOME);

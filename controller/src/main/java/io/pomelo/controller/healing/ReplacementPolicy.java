@@ -266,7 +266,10 @@ final class ReplacementPolicy {
     return listUnassignedNodes(NodeMetadata.NO_GROUP);
   }
 
-  /** Returns the nodes outside all groups that answer, and hold a replica of {@code groupId}. */
+  /**
+   * Returns the nodes outside all groups that answer, and hold a usable replica of {@code groupId}.
+   * A node without a plan reports no group, whatever its directory holds.
+   */
   private List<NodeMetadata> listUnassignedNodes(int groupId) {
     return getTopology().listSpareNodes().stream()
         .filter(node -> !isDiskStalled(node))
@@ -275,6 +278,7 @@ final class ReplacementPolicy {
                 liveness
                     .findReport(node.nodeId())
                     .filter(report -> report.groupId() == groupId)
+                    .filter(report -> report.topologyVersion() > 0 && !report.isDiverged())
                     .isPresent())
         .toList();
   }
@@ -355,7 +359,7 @@ final class ReplacementPolicy {
   /**
    * Returns the data directory of {@code node} if it holds a replica that no Raft group needs: the
    * node has left the controller, and exactly the listed members of the replica's group are voters,
-   * or that group was drained.
+   * or that group was drained. The node erases it only after a comparison with those members' logs.
    */
   @Nullable UUID findReleasedDirectoryId(NodeMetadata node) {
     return liveness

@@ -17,6 +17,8 @@ import java.util.UUID;
  * @param silences those of the other members, under the same condition
  * @param diskStallMs how long the replica's log entries have waited without any becoming durable; 0
  *     from release 0.4.0
+ * @param isDiverged whether a replaced replica may have entries that its group lacks; false from
+ *     release 0.4.0
  */
 public record NodeReport(
     NodeProfile profile,
@@ -27,7 +29,8 @@ public record NodeReport(
     List<Integer> voterIds,
     List<Silence> silences,
     int maxFormatVersion,
-    long diskStallMs)
+    long diskStallMs,
+    boolean isDiverged)
     implements Encodable {
 
   /** How long a member has not responded to the leader of its group. */
@@ -53,7 +56,8 @@ public record NodeReport(
         Wire.readList(source, Wire::readVarInt),
         Wire.readList(source, Silence::decode),
         source.readUnsignedByte(),
-        source.isReadable() ? source.readLong() : 0);
+        source.isReadable() ? source.readLong() : 0,
+        source.isReadable() && source.readBoolean());
   }
 
   @Override
@@ -64,7 +68,7 @@ public record NodeReport(
     target.writeInt(groupId).writeBoolean(isVoting);
     Wire.writeList(target, voterIds, Wire::writeVarInt);
     Wire.writeList(target, silences);
-    target.writeByte(maxFormatVersion).writeLong(diskStallMs);
+    target.writeByte(maxFormatVersion).writeLong(diskStallMs).writeBoolean(isDiverged);
   }
 
   public boolean isLeader() {

@@ -77,6 +77,19 @@ public record HistoryUpdate(
     }
   }
 
+  /** Returns whether this history lacks {@code commit} of a log with {@code localBoundaries}. */
+  public boolean lacksCommit(CommitPoint commit, List<TermBoundary> localBoundaries) {
+    return boundaries.stream()
+        .anyMatch(
+            boundary ->
+                boundary.conflictsWith(commit)
+                    || localBoundaries.stream()
+                        .anyMatch(
+                            local ->
+                                local.nextTerm() == commit.term()
+                                    && boundary.conflictsWith(local)));
+  }
+
   @Override
   public MessageType getType() {
     return MessageType.HISTORY_UPDATE;

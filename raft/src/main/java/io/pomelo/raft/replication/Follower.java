@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 public final class Follower implements RoleState {
   private static final Logger LOGGER = LoggerFactory.getLogger(Follower.class);
 
+  /** Up to this size, a majority without one voter consists of all the others. */
+  private static final int MAX_UNANIMOUS_CONFIRMATION_VOTERS = 4;
+
   private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
@@ -196,6 +199,12 @@ public final class Follower implements RoleState {
         context.name());
     // The directory may have forgotten a vote in this term, so it must not grant another.
     persistentState.setVote(persistentState.getTerm(), leaderId);
+    if (group.getMembership().voters().size() > MAX_UNANIMOUS_CONFIRMATION_VOTERS) {
+      // A voter that has not confirmed the leader may have this directory's forgotten vote of the
+      // next term. It is in no later one, since each term needs the pre-votes of a majority.
+      persistentState.setVote(persistentState.getTerm() + 1, context.identity().nodeId());
+      roles.becomeFollower(GroupView.NO_NODE);
+    }
     persistentState.setRestored(false);
   }
 

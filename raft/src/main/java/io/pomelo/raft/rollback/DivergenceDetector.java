@@ -196,15 +196,7 @@ public final class DivergenceDetector {
               + log.getEndPosition());
       return false;
     }
-    if (history.boundaries().stream()
-        .anyMatch(
-            boundary ->
-                boundary.conflictsWith(committed)
-                    || persistentState.getTermBoundaries().stream()
-                        .anyMatch(
-                            local ->
-                                local.nextTerm() == committed.term()
-                                    && boundary.conflictsWith(local)))) {
+    if (history.lacksCommit(committed, persistentState.getTermBoundaries())) {
       recordDivergence(leaderId, "that leader's history lacks the commit " + committed);
       return false;
     }

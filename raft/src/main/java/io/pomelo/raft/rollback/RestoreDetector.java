@@ -50,6 +50,7 @@ public final class RestoreDetector {
   private final RoleTransitions roles;
   private final WitnessedCommits witnessedCommits;
   private final Set<Integer> unansweredPeerIds;
+  private final Set<Integer> answeredPeerIds = new TreeSet<>();
 
   private int queriedLeaderId;
   private long queriedTerm = -1;
@@ -85,6 +86,22 @@ public final class RestoreDetector {
   }
 
   /**
+   * Returns whether this replica has seen the list of {@code candidateId}, and otherwise asks for
+   * it. The candidate may be the only witness, and a rolled-back membership may not name it.
+   */
+  public boolean checkCandidate(int candidateId) {
+    boolean hasAnswered = answeredPeerIds.contains(candidateId);
+    if (!hasAnswered) {
+      queryPeers(List.of(candidateId));
+    }
+    return hasAnswered;
+  }
+
+  void queryPeers(Collection<Integer> peerIds) {
+    sendUpdates(peerIds, /* isResponseRequired= */ true);
+  }
+
+  /**
    * Returns the current leader's history, which lists every voter. The result is empty until {@code
    * leaderId} has answered the query that this call starts.
    */
@@ -95,7 +112,7 @@ public final class RestoreDetector {
       leaderHistory = Optional.empty();
     }
     if (leaderHistory.isEmpty()) {
-      sendUpdates(List.of(leaderId), /* isResponseRequired= */ true);
+      queryPeers(List.of(leaderId));
     }
     return leaderHistory;
   }
@@ -105,6 +122,7 @@ public final class RestoreDetector {
       leaderHistory = Optional.of(update);
     }
     unansweredPeerIds.remove(sender.nodeId());
+    answeredPeerIds.add(sender.nodeId());
     for (StoredPrefix prefix : update.prefixes()) {
       String witnessName = "node " + sender.nodeId();
       if (prefix.directoryId().equals(context.identity().directoryId())) {
@@ -132,7 +150,7 @@ public final class RestoreDetector {
     if (!unansweredPeerIds.isEmpty() && nowMs >= nextQueryTimeMs) {
       nextQueryTimeMs = nowMs + RaftTimeouts.HEARTBEAT_INTERVAL_MS;
       unansweredPeerIds.retainAll(group.getPeerIds());
-      sendUpdates(unansweredPeerIds, /* isResponseRequired= */ true);
+      queryPeers(unansweredPeerIds);
     }
     if (nowMs >= nextAnnouncementTimeMs && roles.getRoleState() instanceof Leader leader) {
       nextAnnouncementTimeMs = nowMs + ANNOUNCEMENT_INTERVAL_MS;

@@ -105,10 +105,34 @@ public record ClusterHealth(
         nodes.size(),
         groupIds.size(),
         causes,
-        Stream.concat(
-                UpgradeFinalization.listWarnings(view).stream(),
-                VolumeWarnings.listWarnings(view).stream())
+        Stream.of(
+                UpgradeFinalization.listWarnings(view),
+                VolumeWarnings.listWarnings(view),
+                listOrphanedReplicas(view))
+            .flatMap(List::stream)
             .toList());
+  }
+
+  /** Such a replica is erased only if its group was drained. Otherwise it may be the last copy. */
+  private static List<Warning> listOrphanedReplicas(ClusterView view) {
+    List<Warning> warnings = new ArrayList<>();
+    for (NodeMetadata node : view.plan().topology().listSpareNodes()) {
+      NodeHealth report = view.reports().get(node.nodeId());
+      if (report != null
+          && report.status().broker() != null
+          && view.plan().topology().findGroup(report.status().node().groupId()) == null) {
+        warnings.add(
+            new Warning(
+                "replica_orphaned",
+                List.of(node.nodeId()),
+                "Node %d was replaced, and keeps a replica of group %d, which the cluster no longer has. Once its messages are not needed, stop the node, delete %s, and start it with 'group-id: none'"
+                    .formatted(
+                        node.nodeId(),
+                        report.status().node().groupId(),
+                        report.status().dataDirectory())));
+      }
+    }
+    return warnings;
   }
 
   private static boolean isReportedByController(HealthIssue issue) {
@@ -208,9 +232,12 @@ public record ClusterHealth(
     NodeHealth report = view.reports().get(node.nodeId());
     String name = "Node " + node.nodeId() + " at " + node.clientAddress();
     if (!node.hasGroup() && !view.listMembers(ClusterView.CONTROLLER).contains(node)) {
-      // The replica of a replaced node may report that it has no leader, and is erased soon.
+      // The replica of a replaced node may report that it has no leader, and is erased soon
+      // unless its log has diverged.
       return report != null
-          ? List.of()
+          ? report.issues().stream()
+              .filter(issue -> issue.cause() == HealthCause.LOG_DIVERGED)
+              .toList()
           : List.of(
               new HealthIssue(
                   HealthCause.SPARE_DOWN,

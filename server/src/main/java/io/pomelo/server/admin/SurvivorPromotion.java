@@ -21,7 +21,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 
 /**
  * Restarts groups that have lost their majority for good, each from the newest log among its
@@ -105,7 +107,7 @@ public final class SurvivorPromotion {
           new RemoteReplica(view, survivor.groupId(), view.getNode(survivor.nodeId()))) {
         // A survivor that was elected just before the outage has never served, and so reports no
         // leader. It accepts a promotion only after it has stepped down.
-        Membership membership = createMembership(survivor.groupId());
+        Membership membership = createMembership(survivor.groupId(), survivor.nodeId());
         Retries.runWithRetries(STEP_DOWN_TIMEOUT, () -> replica.forceMembership(membership));
       }
     }
@@ -188,8 +190,9 @@ public final class SurvivorPromotion {
         !view.isLeaderKnown(groupId),
         name + " has a leader; 'pomelo cluster replace-node' replaces one lost node");
     Map<NodeMetadata, LogDescription> logs = new LinkedHashMap<>();
-    for (NodeMetadata member : view.listMembers(groupId)) {
-
+    for (NodeMetadata member :
+        Stream.concat(view.listMembers(groupId).stream(), listReplacedNodes(groupId).stream())
+            .toList()) {
       if (view.findReplica(groupId, member).isPresent()) {
         try (RemoteReplica replica = new RemoteReplica(view, groupId, member)) {
           logs.put(member, replica.describeLog());
@@ -202,19 +205,19 @@ public final class SurvivorPromotion {
         "no running node of "
             + name
             + " has an intact log; start one, or run 'pomelo cluster restore'");
-    Membership membership = createMembership(groupId);
-    checkArgument(
-        membership.voters().size() > 1,
-        name
-            + " needs a second running node; start one of the nodes "
-            + membership.learnerIds()
-            + ", on an empty data directory if its own is lost");
     Map.Entry<NodeMetadata, LogDescription> newest =
         Collections.max(
             logs.entrySet(),
             Comparator.comparing(
                 entry -> entry.getValue().getLastReplicatedPoint(),
                 Comparator.comparingLong(LogPoint::term).thenComparingLong(LogPoint::index)));
+    Membership membership = createMembership(groupId, newest.getKey().nodeId());
+    checkArgument(
+        membership.voters().size() > 1,
+        name
+            + " needs a second running node; start one of the nodes "
+            + membership.learnerIds()
+            + ", on an empty data directory if its own is lost");
     // Without a leader, the survivor may not have applied the command that raised its version.
     int survivorVersion = view.getVersion(newest.getKey()).maxFormatVersion();
     for (Voter voter : membership.voters()) {
@@ -249,18 +252,47 @@ public final class SurvivorPromotion {
     return Instant.ofEpochMilli(timestampMs);
   }
 
-  private Membership createMembership(int groupId) {
+  /**
+   * Returns the running nodes that the topology has replaced, but that still hold the group's log.
+   * Each voter of the controller stays listed until it has left.
+   */
+  private List<NodeMetadata> listReplacedNodes(int groupId) {
+    return view.plan().topology().nodes().stream()
+        .filter(node -> groupId != ClusterView.CONTROLLER && node.groupId() != groupId)
+        .filter(node -> view.findReplica(groupId, node).isPresent())
+        .toList();
+  }
+
+  /**
+   * A replaced node votes only as the survivor or as the second copy. It leaves again once the
+   * members have caught up.
+   */
+  private Membership createMembership(int groupId, int survivorId) {
     List<Voter> voters = new ArrayList<>();
     List<Integer> learnerIds = new ArrayList<>();
     for (NodeMetadata member : view.listMembers(groupId)) {
-      NodeHealth report = view.reports().get(member.nodeId());
-      if (report == null) {
-        learnerIds.add(member.nodeId());
+      if (view.reports().containsKey(member.nodeId())) {
+        voters.add(createVoter(member));
       } else {
-        voters.add(new Voter(member.nodeId(), report.status().node().directoryId()));
+        learnerIds.add(member.nodeId());
       }
     }
+    List<NodeMetadata> replacedNodes = listReplacedNodes(groupId);
+    replacedNodes.stream()
+        .filter(node -> node.nodeId() == survivorId)
+        .forEach(node -> voters.add(createVoter(node)));
+    if (voters.size() == 1) {
+      replacedNodes.stream()
+          .filter(node -> node.nodeId() != survivorId && !view.isDiverged(groupId, node))
+          .findFirst()
+          .ifPresent(node -> voters.add(createVoter(node)));
+    }
     return new Membership(voters, learnerIds);
+  }
+
+  private Voter createVoter(NodeMetadata node) {
+    NodeHealth report = Objects.requireNonNull(view.reports().get(node.nodeId()));
+    return new Voter(node.nodeId(), report.status().node().directoryId());
   }
 
   private static void checkArgument(boolean condition, String reason) {

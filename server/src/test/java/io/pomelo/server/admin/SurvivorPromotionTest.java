@@ -11,7 +11,6 @@ import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
@@ -54,14 +53,15 @@ class SurvivorPromotionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "core-promotion-ignores-replaced-member", message = "has an intact log")
   void replacedVoterWithTheNewestLogIsPromoted() throws IOException {
     try (InProcessCluster cluster = new InProcessCluster()) {
       replaceNodeThatKeepsVoting(cluster);
       cluster.stopNode(1);
       sendMessage(cluster);
-      cluster.eraseNodes(0, 1);
+      cluster.stopNode(2);
       cluster.stopNode(3);
+      cluster.eraseNodes(0, 1);
+      cluster.startNode(2);
       cluster.startNode(3);
 
       assertThat(promoteGroup(cluster)).isEqualTo(2);

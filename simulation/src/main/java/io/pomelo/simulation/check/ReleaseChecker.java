@@ -7,7 +7,6 @@ import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.Map;
 
 /**
@@ -18,7 +17,7 @@ public final class ReleaseChecker implements ClusterObserver {
   private final Kernel kernel;
   private final int replicaCount;
   private final Map<Integer, Map<Machine, Long>> durablePositionsByGroupId = new HashMap<>();
-  private final Map<NodeReplicas, Long> releasedEndPositions = new IdentityHashMap<>();
+  private final Map<NodeReplicas, Long> releasedEndPositions = new HashMap<>();
 
   public ReleaseChecker(Kernel kernel, int replicaCount) {
     this.kernel = kernel;

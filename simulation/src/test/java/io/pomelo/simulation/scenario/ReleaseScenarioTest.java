@@ -3,7 +3,6 @@ package io.pomelo.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.core.BrokerOptions;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
@@ -37,7 +36,6 @@ class ReleaseScenarioTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  @ExpectedFailure(bug = "core-replacement-erases-abandoned-entries", message = "releases|released")
   void nodeWithAbandonedEntriesKeepsThemAndSucceedsNoMember(long seed) {
     startCluster(seed, /* spareCount= */ 2);
     Runnable restartSurvivor = Scenario.stopNode(getMachine(2));
@@ -73,7 +71,6 @@ class ReleaseScenarioTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  @ExpectedFailure(bug = "core-released-node-votes-then-erases", message = "after its release")
   void releasedNodeJoinsNoGroupBeforeItsErasure(long seed) {
     startCluster(seed, /* spareCount= */ 1);
     getMachine(2).setDrainNanos(20 * Kernel.SECOND);
@@ -88,7 +85,6 @@ class ReleaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "core-damaged-plan-erases-replaced-voter", message = "releases")
   void replacedVoterWithADamagedPlanVotesUntilItsSuccessorDoes() {
     startCluster(/* seed= */ 1, /* spareCount= */ 1);
     Machine replaced = getMachine(2);
