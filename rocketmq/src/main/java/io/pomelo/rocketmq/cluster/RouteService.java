@@ -104,7 +104,9 @@ public final class RouteService {
               metadata ->
                   createRoute(assignQueueCount(metadata, 1), Map.of(), client, namesBroker));
     }
-    CompletableFuture<ClusterMetadata> lookup = gateway.loadMetadataWithTopic(topic);
+    // A client keeps its route for 30 s, and the cached metadata may precede a finished split.
+    CompletableFuture<ClusterMetadata> lookup =
+        gateway.refreshMetadata().thenCompose(_ -> gateway.loadMetadataWithTopic(topic));
     if (TopicNames.isRetryTopic(topic)) {
       lookup =
           RetryTopicWait.limitWait(

@@ -111,7 +111,7 @@ final class ScriptedRemotingClient {
     return scenario.awaitResult(startRequest(code, fields, ""));
   }
 
-  private CompletableFuture<Response> startRequest(
+  CompletableFuture<Response> startRequest(
       RequestCode code, Map<String, String> fields, String body) {
     CompletableFuture<Response> response = new CompletableFuture<>();
     int opaque = ++lastOpaque;
@@ -141,7 +141,7 @@ final class ScriptedRemotingClient {
     return response;
   }
 
-  private static Map<String, String> createFields(Subscriber subscriber, int queueNumber) {
+  static Map<String, String> createFields(Subscriber subscriber, int queueNumber) {
     Map<String, String> fields = new HashMap<>();
     fields.put("consumerGroup", subscriber.group());
     fields.put("topic", subscriber.topic());
