@@ -1,5 +1,7 @@
 package io.pomelo.storage.index;
 
+import io.netty.buffer.Unpooled;
+import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Wire;
 import io.pomelo.storage.checkpoint.Checkpoint;
@@ -10,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -156,13 +157,18 @@ final class LayoutTable {
       return;
     }
     Map<Integer, QueueLayout> layouts = new Int2ObjectHashMap<>(layoutsByQueueId);
-    builder.addSnapshotSection(
+    builder.addSection(
         SECTION,
-        section ->
-            Wire.writeList(
-                section,
-                new TreeMap<>(layouts).entrySet(),
-                (target, entry) -> entry.getValue().encode(target.writeInt(entry.getKey()))));
+        _ -> {
+          // Each child repeats its parts, so this can be too large to grow in a nearly full heap.
+          ByteBuf section = Unpooled.directBuffer();
+          Wire.writeList(
+              section,
+              layouts.keySet().stream().sorted().toList(),
+              (target, queueId) ->
+                  Objects.requireNonNull(layouts.get(queueId)).encode(target.writeInt(queueId)));
+          return section;
+        });
   }
 
   private RowIndex getRowIndex(IndexPart.Local part) {
