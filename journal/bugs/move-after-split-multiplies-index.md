@@ -8,4 +8,4 @@
 - **Options that lost:** Sparse rows would break the arithmetic from offset to entry, on which the archive, repair and compaction rely. Merging the siblings' own pages in the target takes more requests than there are messages.
   A new frame type could end the connection to a node of release 0.4.0, so the request is one that such a node refuses.
 - **Cost:** One shared page of history is in flight for each source, instead of four. A moved queue can have a part for each split of its ancestors.
-- **Open:** History that the source itself still reads from an earlier owner is copied for each queue alone. The source would have to forward the shared read.
+- **Open:** History that the source itself still reads from an earlier owner is copied for each queue alone. The source would have to forward the shared read. `historyThatIsReadThroughAFormerOwnerIsSharedToo` is expected to fail.

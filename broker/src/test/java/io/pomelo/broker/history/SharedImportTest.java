@@ -7,6 +7,7 @@ import io.pomelo.broker.BrokerCluster;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.queue.QueueReads;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.inspection.SubscriptionId;
@@ -90,6 +91,17 @@ class SharedImportTest {
 
     assertThat(countImportedEntries(1)).isBetween((long) sentCount, 2L * sentCount);
     assertThat(fetchMessages()).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "move-after-split-multiplies-index", message = "imported entries")
+  void historyThatIsReadThroughAFormerOwnerIsSharedToo() {
+    sendMessages(2000);
+    cluster.splitEvenly(TOPIC, 8);
+    setCopyPaused(1, true);
+    cluster.moveQueues(TOPIC, HashRange.ALL, 1);
+
+    assertMoveIsLinear(2, 2);
   }
 
   @Test

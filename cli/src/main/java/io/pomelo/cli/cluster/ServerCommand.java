@@ -56,7 +56,7 @@ public final class ServerCommand implements Callable<Integer> {
     LogConfigurator.useNodeLogLevel();
     NodeConfig config = NodeConfig.parse(readSettings());
     if (printJvmOptions) {
-      NodeJvmOptions.listOptions(config.budgets())
+      NodeJvmOptions.listOptions(config)
           .forEach(Objects.requireNonNull(command).commandLine().getOut()::println);
     } else if (checkOnly) {
       output.printObject(config.describeValues());

@@ -1,6 +1,6 @@
 package io.pomelo.server.cluster;
 
-import io.pomelo.server.config.Budgets;
+import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.NodeJvmOptions;
 import java.io.IOException;
 import java.io.Reader;
@@ -50,7 +50,7 @@ record LaunchOptions(String cpuList, List<String> jvmOptions) {
   }
 
   /** Returns the command line up to the main class. */
-  List<String> buildJavaCommand(Budgets budgets) throws IOException {
+  List<String> buildJavaCommand(NodeConfig config) throws IOException {
     List<String> command = new ArrayList<>();
     if (!cpuList.isEmpty()) {
       Collections.addAll(command, "taskset", "--cpu-list", cpuList);
@@ -63,7 +63,7 @@ record LaunchOptions(String cpuList, List<String> jvmOptions) {
         "--sun-misc-unsafe-memory-access=allow",
         "-Dio.netty.leakDetection.level=disabled",
         "-Dsun.net.inetaddr.ttl=2");
-    command.addAll(NodeJvmOptions.listOptions(budgets));
+    command.addAll(NodeJvmOptions.listOptions(config));
     String aotCache = System.getProperty(AOT_CACHE_PROPERTY);
     if (aotCache != null) {
       Collections.addAll(command, "-XX:AOTCache=" + aotCache, "-Xlog:aot*=off");

@@ -504,7 +504,7 @@ public final class LocalCluster implements AutoCloseable {
   private Collection<NodeStatus> startProcesses(List<Integer> nodeIds)
       throws IOException, InterruptedException {
     for (int nodeId : nodeIds) {
-      nodes.get(nodeId).startProcess(configs.get(nodeId).budgets(), detached);
+      nodes.get(nodeId).startProcess(configs.get(nodeId), detached);
     }
     Map<Integer, NodeStatus> statuses = new HashMap<>();
     return awaitResult(

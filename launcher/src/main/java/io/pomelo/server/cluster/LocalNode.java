@@ -4,7 +4,6 @@ import static io.pomelo.server.support.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pomelo.server.NodeProcess;
-import io.pomelo.server.config.Budgets;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.layout.ClusterDirectory;
@@ -80,7 +79,7 @@ final class LocalNode {
    *
    * @param detached whether it outlives this JVM and its terminal
    */
-  synchronized void startProcess(Budgets budgets, boolean detached) throws IOException {
+  synchronized void startProcess(NodeConfig config, boolean detached) throws IOException {
     // Without the lock, a concurrent command could overwrite the pid of the process that survives.
     try (FileChannel lockFile =
             FileChannel.open(
@@ -89,13 +88,13 @@ final class LocalNode {
                 StandardOpenOption.WRITE);
         FileLock _ = lockFile.lock()) {
       if (findProcess().isEmpty()) {
-        spawnProcess(budgets, detached);
+        spawnProcess(config, detached);
       }
     }
   }
 
-  private void spawnProcess(Budgets budgets, boolean detached) throws IOException {
-    List<String> command = LaunchOptions.readFile(getLaunchOptionsFile()).buildJavaCommand(budgets);
+  private void spawnProcess(NodeConfig config, boolean detached) throws IOException {
+    List<String> command = LaunchOptions.readFile(getLaunchOptionsFile()).buildJavaCommand(config);
     Collections.addAll(command, MAIN_CLASS, configFile.toString());
     if (!detached) {
       command.add(Long.toString(ProcessHandle.current().pid()));

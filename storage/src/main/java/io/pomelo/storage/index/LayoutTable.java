@@ -1,8 +1,7 @@
 package io.pomelo.storage.index;
 
-import io.netty.buffer.Unpooled;
-import java.util.Objects;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Wire;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
