@@ -3,6 +3,7 @@ package io.pomelo.simulation.scenario;
 import static io.pomelo.simulation.scenario.SplitTopic.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
@@ -12,9 +13,12 @@ import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.simulation.cluster.ClusterObserver;
 import io.pomelo.simulation.cluster.Machine;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -139,8 +143,8 @@ class ResetFaultScenarioTest {
 
   /** The controller runs the steps, so only its outage leaves a reset incomplete. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void resetThatLosesTheControllerLeavesNoGap(int requestNumber) {
+  @ValueSource(ints = {1, 2})
+  void resetThatLosesTheControllerLeavesNoGap(int groupNumber) {
     SplitTopic split = new SplitTopic(2);
     Scenario scenario = split.scenario;
     split.startConsumer(ConsumerBuilder::ordered);
@@ -154,16 +158,22 @@ class ResetFaultScenarioTest {
     ResetPlan plan = split.planReset(ResetTarget.toEarliest());
     List<Machine> controllers = scenario.cluster.getControllerGroup().getMachines();
     List<Runnable> restarts = new ArrayList<>();
-    AtomicInteger requestCount = new AtomicInteger();
+    Set<Integer> reachedGroupIds = new HashSet<>();
     var _ = scenario.beginMajorityOutage();
-    scenario.observeRequests(
-        FrameType.RUN_PROGRESS_STEP,
-        _ -> {
-          if (requestCount.incrementAndGet() == requestNumber) {
-            // One controller node of each broker group, so that both groups keep a majority.
-            for (Machine victim : List.of(controllers.getFirst(), controllers.getLast())) {
-              restarts.add(victim.blockRestart());
-              scenario.kernel.scheduleEvent(0, victim::killProcess);
+    scenario.cluster.addObserver(
+        new ClusterObserver() {
+          @Override
+          public void onRequest(Machine machine, FrameType type, ByteBuf body) {
+            // How many requests a follower redirects depends on the elections.
+            if (type == FrameType.RUN_PROGRESS_STEP
+                && Scenario.getReplica(machine).isLeader()
+                && reachedGroupIds.add(machine.getConfig().groupId())
+                && reachedGroupIds.size() == groupNumber) {
+              // One controller node of each broker group, so that both groups keep a majority.
+              for (Machine victim : List.of(controllers.getFirst(), controllers.getLast())) {
+                restarts.add(victim.blockRestart());
+                scenario.kernel.scheduleEvent(0, victim::killProcess);
+              }
             }
           }
         });
