@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.log.LogEntry;
 import io.pomelo.storage.log.LogPoint;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,8 +37,17 @@ class LogTimeSearchTest {
     // With this message, the search first probes the second block of the long one.
     timeline.addMessage(4L * Blocks.SIZE - 1, 0, 3000);
     writeHeader(2, 1, 1);
+    writeHeader(1, 2, 2000);
 
     assertThat(findPosition(2000)).isLessThanOrEqualTo(Blocks.SIZE);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "broker-damaged-timestamp-skips-messages", message = "position")
+  void damagedTimestampSkipsNoEntry() {
+    log.setLong(Blocks.SIZE + LogEntry.HEADER_SIZE - Long.BYTES, 2000 - 1024);
+
+    assertThat(findPosition(2000)).as("position").isLessThanOrEqualTo(Blocks.SIZE);
   }
 
   private void addEntry(int firstBlock, int blockCount, long timestampMs) {
@@ -72,6 +83,17 @@ class LogTimeSearchTest {
     @Override
     public void readHeader(long position, ReadCallback callback) {
       callback.onRead(log.copy((int) position, LogEntry.HEADER_SIZE));
+    }
+
+    @Override
+    public void readVerifiedHeader(long position, ReadCallback callback) {
+      for (int start = 0; start <= position; start += Blocks.SIZE) {
+        if (LogEntry.isIntact(log, start) && start + LogEntry.getSize(log, start) > position) {
+          readHeader(position, callback);
+          return;
+        }
+      }
+      callback.onFailure(new IOException("no intact entry contains position " + position));
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.pomelo.broker.consumer.membership.LeaseTable;
 import io.pomelo.broker.consumer.state.Member;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
@@ -225,6 +226,28 @@ class LeaseTest {
     advanceWithHeartbeats(fixture, EXPIRY_MS, owner, standby);
 
     assertThat(standby.getQueueIds()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "consumer-leader-pause-restarts-dead-lease", message = "queues")
+  void leaderPauseDoesNotProlongTheLeaseOfADisconnectedMember() {
+    fixture.closeConnection(owner.connection);
+    advanceWithHeartbeats(fixture, 2000, standby);
+    fixture.clock.advanceMs(1100);
+
+    advanceWithHeartbeats(fixture, EXPIRY_MS - 3100, standby);
+
+    assertThat(standby.getQueueIds()).as("queues").containsExactly(0);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "consumer-leader-pause-restarts-dead-lease", message = "queues")
+  void shortLeaderPauseDoesNotProlongTheLeaseOfAMemberThatFailsDuringIt() {
+    fixture.clock.advanceMs(1100);
+
+    advanceWithHeartbeats(fixture, EXPIRY_MS - 1100, standby);
+
+    assertThat(standby.getQueueIds()).as("queues").containsExactly(0);
   }
 
   @Test

@@ -1,0 +1,6 @@
+# A node whose clock was over a year behind refused every timer of RocketMQ clients
+
+- **Found by:** an independent model that tested disk and clock faults. Each delayed send failed with "delay is 63073800001 ms, above the limit".
+- **Cause:** the due time came from the median clock, but `SendRelay` and the connector's native producer checked its limit against the local one.
+- **Fix:** both use the group's time, which also dates the forwarded messages. Until that is known, only the leader checks the limit.
+- **Test:** `WrongClockScenarioTest.clockThatIsYearsBehindRefusesNoTimer`.
