@@ -4,7 +4,7 @@
   sends that were waiting when the others returned had a delay of 30 minutes, and were delivered immediately.
 - **Cause:** `ClockPoller` counted a poll that no peer had answered, and `MedianWallClock` then returned the local time.
 - **Fix:** whatever adds a delay to the group's time waits until a majority of the clocks is known: delayed sends, and retries of both
-  protocols. A check of a transaction is left to its repetition, and a first heartbeat waits for the running poll.
+  protocols. Checks of transactions wait too, and a first heartbeat waits for the running poll.
   [The design](../group-time.md) has the audit of the other reads.
 - **Test:** `WrongClockScenarioTest.delayCountsFromTheMajorityAfterARestartOfAllNodes`, and the seeds of that class.
 - **Cost:** a node that has read no peer's clock since its start cannot forward a relative delay to another broker group.

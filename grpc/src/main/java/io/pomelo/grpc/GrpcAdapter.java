@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** One node's RocketMQ gRPC endpoint. It serves the topics of all broker groups. */
 public final class GrpcAdapter implements AutoCloseable {
   private final Gateway gateway;
+  private final GrpcConnections connections;
   private final GrpcServer server;
   private final IsolationMonitor isolation;
   private final TelemetryService telemetry;
@@ -36,8 +37,8 @@ public final class GrpcAdapter implements AutoCloseable {
    * runtime}.
    */
   public GrpcAdapter(ClientRuntime runtime, ConnectorOptions options, PauseDetector pauses) {
-    GrpcConnections connections = new GrpcConnections(runtime, pauses, options.bufferBytes());
-    gateway = options.createGateway(runtime, () -> !connections.isEmpty());
+    gateway = options.createGateway(runtime, this::hasConnections);
+    connections = new GrpcConnections(runtime, gateway.getClock(), pauses, options.bufferBytes());
     BatchingProducer producer =
         new BatchingProducer(gateway.getCluster(), options.createProducerOptions());
     transactions = new GrpcTransactionService(gateway, options.createProducerOptions());
@@ -96,5 +97,9 @@ public final class GrpcAdapter implements AutoCloseable {
   @Override
   public void close() {
     server.close();
+  }
+
+  private boolean hasConnections() {
+    return !connections.isEmpty();
   }
 }

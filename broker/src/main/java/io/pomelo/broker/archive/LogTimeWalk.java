@@ -35,6 +35,9 @@ final class LogTimeWalk implements ReadCallback {
   private long position;
   private long prefetchedPosition;
 
+  /** Verifying each block of a search for the next header would read its entry many times. */
+  private boolean isHeaderExpected;
+
   /**
    * @param onFinished receives the start of the first entry from {@code targetPosition} on, or the
    *     applied position if that is lower
@@ -64,14 +67,17 @@ final class LogTimeWalk implements ReadCallback {
   @Override
   public void onRead(ByteBuf header) {
     int size = LogEntry.getSize(header, -SKIPPED_BYTES);
-    if (LogEntry.getPosition(header, -SKIPPED_BYTES) == position
-        && size > 0
-        && size <= LogEntry.MAX_SIZE) {
+    if (LogEntry.getPosition(header, -SKIPPED_BYTES) != position
+        || size <= 0
+        || size > LogEntry.MAX_SIZE) {
+      estimateUpTo(position + Blocks.SIZE);
+    } else if (isHeaderExpected) {
       // A span of the timeline can start inside the entry.
       addMark(position + size - 1, LogEntry.getTimestampMs(header, -SKIPPED_BYTES));
       position += Blocks.alignUp(size);
     } else {
-      estimateUpTo(position + Blocks.SIZE);
+      // The next read repeats this one, and verifies the entry.
+      isHeaderExpected = true;
     }
     header.release();
     advanceWalk();
@@ -102,6 +108,8 @@ final class LogTimeWalk implements ReadCallback {
       context
           .recordReader()
           .prefetchRecords(new long[] {position}, new int[] {size}, 1, this::advanceWalk);
+    } else if (isHeaderExpected) {
+      context.recordReader().readVerifiedHeader(position + SKIPPED_BYTES, this);
     } else {
       context.recordReader().readHeader(position + SKIPPED_BYTES, this);
     }
@@ -110,6 +118,7 @@ final class LogTimeWalk implements ReadCallback {
   private void estimateUpTo(long endPosition) {
     addMark(endPosition - 1, context.dispatcher().getCommandTimestampMs());
     position = endPosition;
+    isHeaderExpected = false;
   }
 
   private void addMark(long boundedPosition, long timeMs) {

@@ -41,6 +41,14 @@ public record BrokerContext(
     executors.replica().execute(() -> {});
   }
 
+  /**
+   * Returns the time to compare with the timestamps of commands, which one wrong clock does not
+   * affect. It trails by up to a heartbeat on the leader, and by the last command's age elsewhere.
+   */
+  public long getGroupTimeMs() {
+    return Math.max(log.getMajorityWallTimeMs(), dispatcher.getCommandTimestampMs());
+  }
+
   /** Adds a checkpoint section, encoding {@code content} now. */
   public void addSection(CheckpointBuilder builder, String name, Encodable content) {
     ByteBuf section = allocator.buffer();

@@ -109,10 +109,16 @@ final class CommandTimes {
 
     /** A read from memory may complete at once, so each one begins a new task. */
     void readBlock() {
-      context
-          .executors()
-          .replica()
-          .execute(() -> context.recordReader().readHeader(blockPosition + SKIPPED_BYTES, this));
+      context.executors().replica().execute(this::readHeader);
+    }
+
+    /** The first read verifies the whole entry, with the header that the later ones find. */
+    private void readHeader() {
+      if (position - blockPosition < Blocks.SIZE) {
+        context.recordReader().readVerifiedHeader(blockPosition + SKIPPED_BYTES, this);
+      } else {
+        context.recordReader().readHeader(blockPosition + SKIPPED_BYTES, this);
+      }
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.pomelo.broker.queue;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.index.ArchiveIndex;
 import io.pomelo.storage.log.LogEntry;
@@ -92,6 +93,9 @@ public final class LogTimeSearch {
     private long highPosition;
     private boolean isVerifying;
 
+    /** A search after the repair can have a higher result. */
+    private boolean hasMetDamage;
+
     /** The position whose entry is looked for. */
     private long probePosition;
 
@@ -144,6 +148,7 @@ public final class LogTimeSearch {
 
     @Override
     public void onFailure(IOException failure) {
+      hasMetDamage |= failure instanceof CorruptionException;
       if (!isVerifying) {
         verifyResult();
       } else {
@@ -168,7 +173,8 @@ public final class LogTimeSearch {
     private void startProbe(long position) {
       probePosition = position;
       blockPosition = position - position % Blocks.SIZE;
-      reader.readHeader(blockPosition + SKIPPED_BYTES, this);
+      // This verifies the whole entry, with the header that the following reads find.
+      reader.readVerifiedHeader(blockPosition + SKIPPED_BYTES, this);
     }
 
     /** Returns false if no entry that starts there can reach the probe. */
@@ -182,7 +188,9 @@ public final class LogTimeSearch {
     }
 
     private void finishSearch(long position) {
-      cachedPositions.put(query, position);
+      if (!hasMetDamage) {
+        cachedPositions.put(query, position);
+      }
       if (cachedPositions.size() > MAX_CACHED_RESULTS) {
         cachedPositions.pollFirstEntry();
       }

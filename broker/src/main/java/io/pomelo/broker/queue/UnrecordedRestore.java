@@ -41,7 +41,7 @@ public final class UnrecordedRestore implements BrokerComponent {
         RestoreGeneration.getStartTimeMs(context.recordIds().getRestoreGeneration());
     if (context.log().getFormatVersion() >= FormatVersion.V4
         && restoredAtMs > 0
-        && context.clock().getWallTimeMs() - restoredAtMs < MAX_AGE_MS
+        && context.getGroupTimeMs() - restoredAtMs < MAX_AGE_MS
         && !queues.getEpochs().hasRecordedRestore()) {
       context.proposer().proposeCommand(CommandType.RECORD_RESTORE, Encodable.EMPTY);
     }

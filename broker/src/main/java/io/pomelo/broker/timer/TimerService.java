@@ -275,7 +275,7 @@ public final class TimerService implements BrokerComponent {
 
   /** While the earliest bucket is loading, its end substitutes for its first due time. */
   private long computeLatenessMs() {
-    long nowMs = context.clock().getWallTimeMs();
+    long nowMs = context.getGroupTimeMs();
     List<TimerCount> buckets = store.countTimers(0, nowMs, 1);
     return buckets.isEmpty()
         ? 0

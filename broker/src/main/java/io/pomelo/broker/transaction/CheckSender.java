@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.collections.LongHashSet;
 import org.slf4j.Logger;
@@ -69,6 +70,7 @@ final class CheckSender {
   }
 
   private final Clock clock;
+  private final LongSupplier groupTimeMs;
   private final GroupRequests peers;
   private final OpenTransactions transactions;
   private final TransactionDescriber describer;
@@ -92,12 +94,14 @@ final class CheckSender {
 
   CheckSender(
       Clock clock,
+      LongSupplier groupTimeMs,
       GroupRequests peers,
       OpenTransactions transactions,
       TransactionDescriber describer,
       LongPredicate isSuppressed) {
     this.isSuppressed = isSuppressed;
     this.clock = clock;
+    this.groupTimeMs = groupTimeMs;
     this.peers = peers;
     this.transactions = transactions;
     this.describer = describer;
@@ -383,6 +387,6 @@ final class CheckSender {
   }
 
   private long getAgeMs(int transaction) {
-    return clock.getWallTimeMs() - transactions.getPreparedAtMs(transaction);
+    return groupTimeMs.getAsLong() - transactions.getPreparedAtMs(transaction);
   }
 }

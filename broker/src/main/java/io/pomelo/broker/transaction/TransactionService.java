@@ -350,7 +350,12 @@ public final class TransactionService implements BrokerComponent {
   public void onLeadershipGained() {
     checker =
         new CheckSender(
-            context.clock(), context.peers(), transactions, describer, isCheckSuppressed);
+            context.clock(),
+            context::getGroupTimeMs,
+            context.peers(),
+            transactions,
+            describer,
+            isCheckSuppressed);
     timeoutScan = new TimeoutScan(context, queues, transactions, messages, ageCorrection);
     releaseProposed = false;
   }
@@ -360,9 +365,7 @@ public final class TransactionService implements BrokerComponent {
     if (context.log().isLeader()) {
       int oldest = transactions.getOldest();
       long ageMs =
-          oldest == NO_ROW
-              ? 0
-              : context.clock().getWallTimeMs() - transactions.getPreparedAtMs(oldest);
+          oldest == NO_ROW ? 0 : context.getGroupTimeMs() - transactions.getPreparedAtMs(oldest);
       samples.add(MetricSample.ofCount(Metric.OPEN_TRANSACTIONS, getOpenCount()));
       samples.add(MetricSample.ofDuration(Metric.OLDEST_TRANSACTION_AGE_SECONDS, ageMs));
     }

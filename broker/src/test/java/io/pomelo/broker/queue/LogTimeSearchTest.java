@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.log.LogEntry;
 import io.pomelo.storage.log.LogPoint;
@@ -43,7 +42,6 @@ class LogTimeSearchTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "broker-damaged-timestamp-skips-messages", message = "position")
   void damagedTimestampSkipsNoEntry() {
     log.setLong(Blocks.SIZE + LogEntry.HEADER_SIZE - Long.BYTES, 2000 - 1024);
 

@@ -3,6 +3,7 @@ package io.pomelo.client.cluster;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.protocol.Clock;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -21,11 +22,13 @@ public final class ClusterClient {
   private final ResourceRegistry producers;
   private final ResourceRegistry operations;
   private final GroupOutages groupOutages = new GroupOutages();
+  private volatile Clock clock;
 
   /** Takes ownership of {@code runtime}. Nothing is connected before the first request. */
   public ClusterClient(
       ClientRuntime runtime, List<ServerAddress> servers, Duration requestTimeout) {
     this.runtime = runtime;
+    clock = runtime.getClock();
     this.requestTimeout = requestTimeout;
     metadataCache = new MetadataCache(this, runtime, servers);
     connections = new ConnectionPool(runtime, metadataCache::getMetadata);
@@ -36,6 +39,16 @@ public final class ClusterClient {
 
   public ClientRuntime getRuntime() {
     return runtime;
+  }
+
+  /** Returns the clock that dates this client's messages, and limits their due times. */
+  public Clock getClock() {
+    return clock;
+  }
+
+  /** Replaces the runtime's clock by one with the same monotonic time. Senders' threads read it. */
+  public void setClock(Clock clock) {
+    this.clock = clock;
   }
 
   /** Returns the time limit of an operation other than a send, retries included. */

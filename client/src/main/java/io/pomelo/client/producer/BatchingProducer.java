@@ -123,7 +123,7 @@ public sealed class BatchingProducer implements Producer permits BatchingTransac
     long remainingNanos = deadline.nanos() - runtime.getClock().getMonotonicNanos();
     PendingSend send =
         new PendingSend(
-            runtime,
+            cluster,
             List.of(message),
             transactional,
             Math.min(sendTimeout.toNanos(), remainingNanos));
@@ -133,7 +133,7 @@ public sealed class BatchingProducer implements Producer permits BatchingTransac
   }
 
   final PendingSend submitSend(List<Message> messages, boolean transactional) {
-    PendingSend send = new PendingSend(runtime, messages, transactional, sendTimeout.toNanos());
+    PendingSend send = new PendingSend(cluster, messages, transactional, sendTimeout.toNanos());
     buffer.addSend(send);
     return send;
   }

@@ -5,9 +5,9 @@ import io.pomelo.client.CrossGroupTransactionException;
 import io.pomelo.client.Message;
 import io.pomelo.client.SendRefusedException;
 import io.pomelo.client.SendResult;
+import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.runtime.ClientFuture;
-import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
@@ -54,12 +54,12 @@ final class PendingSend extends ClientFuture<SendResult> {
   private @Nullable CompletableFuture<Void> outcomeReport;
 
   PendingSend(
-      ClientRuntime runtime, List<Message> messages, boolean transactional, long timeoutNanos) {
-    super(runtime);
+      ClusterClient cluster, List<Message> messages, boolean transactional, long timeoutNanos) {
+    super(cluster.getRuntime());
     this.messages = messages;
     this.transactional = transactional;
-    createdAtMs = runtime.getClock().getWallTimeMs();
-    deadlineNanos = runtime.getClock().getMonotonicNanos() + timeoutNanos;
+    createdAtMs = cluster.getClock().getWallTimeMs();
+    deadlineNanos = cluster.getClock().getMonotonicNanos() + timeoutNanos;
     long byteCount = 0;
     for (int i = 0; i < messages.size(); i++) {
       byteCount += messages.get(i).getContent().getRecordSize();
@@ -130,6 +130,10 @@ final class PendingSend extends ClientFuture<SendResult> {
     Limits.checkLimit(
         "transaction size", messages.size(), Limits.MAX_TRANSACTION_MESSAGES, "messages");
     Limits.checkLimit("transaction size", recordBytes, Limits.MAX_BATCH_BYTES, "bytes");
+    if (forwardingDeadline != null) {
+      // The forwarding node checks the delay if it knows its group's time, and the leader always.
+      return;
+    }
     for (int i = 0; i < messages.size(); i++) {
       Limits.checkLimit("delay", getDeliverAtMs(i) - createdAtMs, Limits.MAX_DELAY_MS, "ms");
     }

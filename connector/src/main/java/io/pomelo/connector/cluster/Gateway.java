@@ -10,6 +10,7 @@ import io.pomelo.client.consumer.retry.FailureTopics;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.connector.message.HostAddress;
+import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The adapter's access to the cluster, as one node of one broker group. The native client behind it
@@ -66,6 +68,7 @@ public final class Gateway {
     metadataCache = cluster.getMetadataCache();
     queues = new QueueNames(metadataCache, groupId);
     clock = new MedianWallClock(cluster.getRuntime().getClock());
+    cluster.setClock(clock);
     clockPoller = new ClockPoller(this, clock);
     metadataRefresh =
         new PeriodicTask(
@@ -171,12 +174,42 @@ public final class Gateway {
         : nodes.get(getRuntime().getRandom().nextInt(nodes.size())).nodeId();
   }
 
-  /** Returns the time of this broker group, which one wrong clock does not affect. */
+  /** Returns a clock with the wall time of {@link #getWallTimeMs}. */
+  public Clock getClock() {
+    return clock;
+  }
+
+  /**
+   * Returns the time of this broker group. One wrong clock does not affect it once {@link
+   * #isGroupTimeKnown}; before that, it may be the local time.
+   */
   public long getWallTimeMs() {
     return clock.getWallTimeMs();
   }
 
-  /** Completes, in call order, once {@link #getWallTimeMs} includes the peers' clocks. */
+  public boolean isGroupTimeKnown() {
+    return clockPoller.hasMajority();
+  }
+
+  /** Returns whether the peers have been asked for their clocks, and too few have answered. */
+  public boolean isAwaitingClocks() {
+    return clockPoller.hasStarted() && !clockPoller.hasMajority();
+  }
+
+  /**
+   * Succeeds, in call order, once {@link #isGroupTimeKnown}, and is refused after {@code
+   * deadlineNanos}. It must precede each computation of a due time.
+   */
+  public CompletableFuture<Void> awaitGroupTime(long deadlineNanos) {
+    return clockPoller.awaitMajority(deadlineNanos);
+  }
+
+  /** Returns null unless the peers are being asked for their clocks for the first time. */
+  public @Nullable CompletableFuture<Void> findFirstClockPoll() {
+    return clockPoller.isFirstPollRunning() ? clockPoller.awaitFirstPoll() : null;
+  }
+
+  /** Completes, in call order, once the peers have been asked for their clocks. */
   public CompletableFuture<Void> awaitPeerClocks() {
     return clockPoller.awaitFirstPoll();
   }

@@ -20,6 +20,11 @@ public final class DueTimes {
 
   private DueTimes() {}
 
+  /** Returns whether the due time that {@code properties} request depends on the current time. */
+  public static boolean hasRelativeDelay(Map<String, String> properties) {
+    return computeDueTimeMs(properties, 1) != computeDueTimeMs(properties, 2);
+  }
+
   /** Returns the due time that {@code properties} request, or NOT_DELAYED. */
   public static long computeDueTimeMs(Map<String, String> properties, long nowMs) {
     long level = parseNumber(properties, MessageProperties.DELAY_LEVEL);

@@ -62,6 +62,16 @@ public final class CheckRelay implements AsyncChecker {
   /** The client's answer is a request of its own, which decides. */
   @Override
   public CompletableFuture<TransactionState> startCheck(OpenTransaction check) {
+    // One wrong clock could end the immunity early. The leader repeats a check that has failed.
+    return gateway.isAwaitingClocks()
+        ? gateway
+            .awaitGroupTime(
+                gateway.getMonotonicNanos() + gateway.getCluster().getRequestTimeout().toNanos())
+            .thenCompose(_ -> relayCheck(check))
+        : relayCheck(check);
+  }
+
+  private CompletableFuture<TransactionState> relayCheck(OpenTransaction check) {
     boolean mayRestartImmunity =
         check.checkCount() <= MAX_CHECKS_BEFORE_RETRY
             && gateway.getWallTimeMs() - check.preparedAtMs()

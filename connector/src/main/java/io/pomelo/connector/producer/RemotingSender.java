@@ -1,6 +1,7 @@
 package io.pomelo.connector.producer;
 
 import io.pomelo.client.Message;
+import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.MessageQueue;
 import io.pomelo.connector.message.DueTimes;
@@ -13,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,16 @@ public record RemotingSender(
             && !isForwarded(message)
         ? Fingerprints.hashMessage(topic, message)
         : null;
+  }
+
+  /** Completes once {@link #convertMessages} can compute the due times of {@code messages}. */
+  public static CompletableFuture<Void> awaitDelayStart(
+      Gateway gateway, List<RocketMqMessage> messages, SendDeadline deadline) {
+    return gateway.isGroupTimeKnown()
+            || messages.stream()
+                .noneMatch(message -> DueTimes.hasRelativeDelay(message.getProperties()))
+        ? CompletableFuture.completedFuture(null)
+        : gateway.awaitGroupTime(deadline.nanos());
   }
 
   private static boolean isForwarded(RocketMqMessage message) {

@@ -111,7 +111,11 @@ public final class SendRelay {
           RefusalException.Reason.ILLEGAL_MESSAGE,
           "a batch cannot contain a transactional message");
     }
-    long nowMs = gateway.getRuntime().getClock().getWallTimeMs();
+    if (!gateway.isGroupTimeKnown()) {
+      // The leader checks the delay too.
+      return;
+    }
+    long nowMs = gateway.getWallTimeMs();
     try {
       Limits.checkLimit(
           "delay", message.message().getDeliverAtMs(nowMs) - nowMs, Limits.MAX_DELAY_MS, "ms");

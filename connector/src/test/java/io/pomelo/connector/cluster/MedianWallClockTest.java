@@ -25,6 +25,30 @@ class MedianWallClockTest {
   }
 
   @Test
+  void slowProbeDoesNotAdvanceTheTime() {
+    ManualClock local = new ManualClock();
+    MedianWallClock clock = new MedianWallClock(local);
+    for (long latencyMs : new long[] {0, 400}) {
+      long requestedAtMs = local.getMonotonicMs();
+      local.advanceMs(latencyMs);
+      clock.recordReading(1, local.getWallTimeMs() + 5000, requestedAtMs);
+    }
+
+    assertThat(clock.getWallTimeMs() - local.getWallTimeMs()).isBetween(5000L, 5005L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 0", "2000, 0", "3600000, 3600000"})
+  void timeStepsBackOnlyForALargeCorrection(long correctionMs, long expectedStepMs) {
+    ManualClock local = new ManualClock();
+    MedianWallClock clock = new MedianWallClock(local);
+    long earlierMs = clock.getWallTimeMs();
+    local.stepWallTimeMs(-correctionMs);
+
+    assertThat(earlierMs - clock.getWallTimeMs()).isEqualTo(expectedStepMs);
+  }
+
+  @Test
   void twoEquallyWrongClocksOfFiveDoNotAffectTheTime() {
     ManualClock local = new ManualClock();
     MedianWallClock clock = new MedianWallClock(local);

@@ -92,10 +92,18 @@ final class FailureCopier {
 
   private CompletableFuture<?> storeCopy(
       Offer offer, String targetTopic, Function<ReceivedMessage, Message> copyFactory) {
+    long deadlineNanos =
+        gateway.getMonotonicNanos() + gateway.getCluster().getRequestTimeout().toNanos();
     return FailureCopies.storeCopy(
             gateway,
             targetTopic,
-            () -> offer.copyMessage(received -> producer.sendAsync(copyFactory.apply(received))))
+            () ->
+                gateway
+                    .awaitGroupTime(deadlineNanos)
+                    .thenCompose(
+                        _ ->
+                            offer.copyMessage(
+                                received -> producer.sendAsync(copyFactory.apply(received)))))
         .whenComplete(
             (_, failure) -> {
               if (failure != null && gateway.getMonotonicNanos() - nextLogNanos >= 0) {

@@ -32,9 +32,10 @@ public final class GrpcConnections {
   private final PeriodicTask stallCheck;
 
   /** Requests and unsent responses may each hold {@code bufferBytes}. */
-  public GrpcConnections(ClientRuntime runtime, PauseDetector pauses, long bufferBytes) {
+  public GrpcConnections(
+      ClientRuntime runtime, Clock groupClock, PauseDetector pauses, long bufferBytes) {
     this.pauses = pauses;
-    clock = runtime.getClock();
+    clock = groupClock;
     requestBudget = new ByteBudget(bufferBytes);
     responseBudget = new ByteBudget(bufferBytes);
     stallCheck = new PeriodicTask(runtime, STALL_CHECK_INTERVAL, this::endStalledCalls);

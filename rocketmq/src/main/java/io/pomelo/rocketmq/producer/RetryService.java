@@ -14,6 +14,7 @@ import io.pomelo.connector.message.DueTimes;
 import io.pomelo.connector.message.MessageProperties;
 import io.pomelo.connector.message.RocketMqMessage;
 import io.pomelo.connector.producer.FailureCopies;
+import io.pomelo.connector.request.Futures;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
@@ -169,6 +170,13 @@ final class RetryService {
 
   /** After {@code deadline}, the consumer calls its listener again or sends another copy. */
   private CompletableFuture<SendResult> storeCopy(
+      String group, Copy source, int delayLevel, int maxReconsumeCount, SendDeadline deadline) {
+    return Futures.composeDirectly(
+        gateway.awaitGroupTime(deadline.nanos()),
+        _ -> storeDatedCopy(group, source, delayLevel, maxReconsumeCount, deadline));
+  }
+
+  private CompletableFuture<SendResult> storeDatedCopy(
       String group, Copy source, int delayLevel, int maxReconsumeCount, SendDeadline deadline) {
     RocketMqMessage copy = source.message();
     ConsumerData.checkGroupName(group);

@@ -14,6 +14,7 @@ import io.pomelo.connector.producer.SendOutcome;
 import io.pomelo.connector.producer.SendWindows;
 import io.pomelo.connector.request.RefusalException;
 import io.pomelo.protocol.ByteBudget;
+import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Limits;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
@@ -75,6 +76,7 @@ final class SendScheduler {
   }
 
   private final ClientRuntime runtime;
+  private final Clock groupClock;
   private final PauseDetector pauses;
   private final ByteBudget decodedBytes;
   private final SendWindows windows;
@@ -92,11 +94,13 @@ final class SendScheduler {
 
   SendScheduler(
       ClientRuntime runtime,
+      Clock groupClock,
       PauseDetector pauses,
       SendWindows windows,
       long budgetBytes,
       Handler handler) {
     this.runtime = runtime;
+    this.groupClock = groupClock;
     this.pauses = pauses;
     this.windows = windows;
     this.handler = handler;
@@ -218,7 +222,7 @@ final class SendScheduler {
   private Sender getSender(RemotingConnection connection) {
     Sender sender = senders.get(connection);
     if (sender == null) {
-      sender = new Sender(new SendAge(runtime.getClock(), pauses));
+      sender = new Sender(new SendAge(groupClock, pauses));
       senders.put(connection, sender);
       connection.addCloseListener(() -> senders.remove(connection));
     }

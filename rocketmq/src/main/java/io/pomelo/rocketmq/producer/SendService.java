@@ -73,6 +73,7 @@ public final class SendService {
     scheduler =
         new SendScheduler(
             gateway.getRuntime(),
+            gateway.getClock(),
             pauses,
             new SendWindows(
                 gateway.getRuntime(), gateway.getCluster().getMetadataCache()::getMetadata),
@@ -141,6 +142,7 @@ public final class SendService {
     CompletableFuture<ClusterMetadata> metadata =
         gateway
             .awaitPeerClocks()
+            .thenCompose(_ -> RemotingSender.awaitDelayStart(gateway, send.messages(), deadline))
             .thenCompose(
                 _ ->
                     gateway

@@ -6,6 +6,7 @@ import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.connector.cluster.RetryTopicWait;
 import io.pomelo.connector.cluster.TopicNamespaces;
+import io.pomelo.connector.request.RefusalException;
 import io.pomelo.connector.settings.FilterExpression;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
@@ -98,6 +99,8 @@ public final class SessionRegistry {
 
   public void registerHandlers(RequestDispatcher dispatcher) {
     dispatcher.registerHandler(RequestCode.HEART_BEAT, this::handleHeartbeat);
+    // A heartbeat dates its subscriptions, and is often the first request of an idle node.
+    dispatcher.addPreparation(RequestCode.HEART_BEAT, this::awaitFirstClockPoll);
     dispatcher.registerSynchronousHandler(
         RequestCode.UNREGISTER_CLIENT, this::handleUnregistration);
     dispatcher.registerHandler(RequestCode.GET_CONSUMER_LIST_BY_GROUP, this::handleMemberQuery);
@@ -254,6 +257,20 @@ public final class SessionRegistry {
           retainGroups(session, Set.of(), Set.of());
         });
     return session;
+  }
+
+  private @Nullable CompletableFuture<?> awaitFirstClockPoll(RemotingRequest request) {
+    CompletableFuture<Void> poll = gateway.findFirstClockPoll();
+    return poll == null
+        ? null
+        : poll.whenComplete(
+            (_, _) -> {
+              // Nothing would remove the members of a session that starts after its close.
+              if (!request.getConnection().isOpen()) {
+                throw new RefusalException(
+                    RefusalException.Reason.UNAVAILABLE, "the connection has closed");
+              }
+            });
   }
 
   /** A heartbeat lists all groups of its client, and so replaces the previous one. */
@@ -563,6 +580,10 @@ public final class SessionRegistry {
             .filter(version -> version > 0)
             .min()
             .orElse(nowMs);
+    if (gateway.isAwaitingClocks()) {
+      // The local clock may be ahead, and a late start would skip messages.
+      nowMs = Math.min(nowMs, clientTimeMs);
+    }
     long minTimeMs = nowMs - MAX_FIRST_HEARTBEAT_DELAY_MS;
     // A clock that is ahead says nothing about the heartbeat's delay.
     return clientTimeMs > nowMs + MAX_CLOCK_LEAD_MS

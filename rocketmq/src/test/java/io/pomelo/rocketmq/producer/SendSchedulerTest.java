@@ -81,6 +81,7 @@ class SendSchedulerTest {
     scheduler =
         new SendScheduler(
             runtime,
+            runtime.getClock(),
             new PauseDetector(runtime.getClock()),
             new SendWindows(runtime, () -> METADATA),
             BODY_BYTES,

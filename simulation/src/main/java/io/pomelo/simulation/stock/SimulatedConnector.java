@@ -156,7 +156,7 @@ final class SimulatedConnector {
 
   private final class AcceptedConnection implements Socket.Listener, StockConnection {
     private final Socket socket;
-    private final SendAge age = new SendAge(gateway.getRuntime().getClock(), pauses);
+    private final SendAge age = new SendAge(gateway.getClock(), pauses);
     private final Set<Integer> cancelledRequestIds = new HashSet<>();
     private final ArrayDeque<CompletableFuture<Boolean>> probeAnswers = new ArrayDeque<>();
     private final List<Runnable> closeListeners = new ArrayList<>();
@@ -230,6 +230,8 @@ final class SimulatedConnector {
               () -> !isOpen() || cancelledRequestIds.contains(send.requestId()));
       return gateway
           .awaitPeerClocks()
+          .thenCompose(
+              _ -> RemotingSender.awaitDelayStart(gateway, List.of(send.message()), deadline))
           .thenCompose(_ -> gateway.loadMetadataWithTopic(CallHistory.TOPIC))
           .thenCompose(
               _ ->

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.TransactionState;
 import io.pomelo.client.runtime.ClientRuntime;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.simulation.cluster.Machine;
@@ -44,7 +43,6 @@ class WrongClockScenarioTest {
   private int sendCount;
 
   @Test
-  @ExpectedFailure(bug = "remoting-restarted-slow-clock-fires-timers-early", message = "lateness")
   void delayCountsFromTheMajorityAfterARestartOfAllNodes() {
     startCluster(1);
     restartAllNodes(-HOUR_MS, 4000);
@@ -53,7 +51,6 @@ class WrongClockScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-skewed-clock-reorders-delays", message = "delivery order")
   void slowProbesDoNotReorderEqualDelays() {
     startCluster(1);
     node.getClock().stepWallTime(1000);
@@ -63,7 +60,6 @@ class WrongClockScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "stock-reset-clock-refuses-timers", message = "response code")
   void clockThatIsYearsBehindRefusesNoTimer() {
     startCluster(1);
     node.getClock().stepWallTime(-TWO_YEARS_MS);
@@ -73,7 +69,6 @@ class WrongClockScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "transaction-fast-leader-clock-delays-checks", message = "check count")
   void fastLeaderChecksANewTransactionEvery15Seconds() {
     startCluster(1);
     node.getClock().stepWallTime(HOUR_MS);
@@ -97,6 +92,39 @@ class WrongClockScenarioTest {
     assertThat(scenario.listLogLines("has been open for")).isEmpty();
   }
 
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 12);
+  }
+
+  /** Any one clock is wrong by a second to two years, in either direction. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void oneWrongClockChangesNoDelayThroughRestarts(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    long errorMs = (long) (1000 * Math.pow(TWO_YEARS_MS / 1000.0, (seed - 1) / 11.0));
+    startCluster(seed);
+    List<Machine> nodes = scenario.cluster.getBrokerGroups().getFirst().getMachines();
+    node = nodes.get(random.nextInt(nodes.size()));
+    List<Machine> peers = listPeers();
+    Machine wrongNode = random.nextInt(4) == 0 ? peers.getFirst() : node;
+    wrongNode.getClock().stepWallTime(seed % 2 == 0 ? -errorMs : errorMs);
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      restartAllNodes(0, random.nextLong(3000, 6000));
+      scenario.awaitRecovery();
+      scenario.runForMs(3000);
+      openChannel();
+      sendTimersWithSlowFollower(peers.get(random.nextInt(2)), random.nextLong(20, 200));
+      assertTimersArriveOnTimeAndInOrder();
+    }
+  }
+
+  private List<Machine> listPeers() {
+    return scenario.cluster.getBrokerGroups().getFirst().getMachines().stream()
+        .filter(machine -> !machine.equals(node))
+        .toList();
+  }
+
   private void startCluster(long seed) {
     cluster = new RemotingTopic(seed, 1);
     scenario = cluster.scenario;
@@ -114,8 +142,7 @@ class WrongClockScenarioTest {
   /** The node returns first, and has sends of different keys waiting when its peers return. */
   private void restartAllNodes(long clockErrorMs, long peerDelayMs) {
     var outage = scenario.beginMajorityOutage();
-    List<Runnable> peerRestarts =
-        scenario.listFollowers().stream().map(Scenario::stopNode).toList();
+    List<Runnable> peerRestarts = listPeers().stream().map(Scenario::stopNode).toList();
     Runnable restart = Scenario.stopNode(node);
     node.getClock().stepWallTime(clockErrorMs);
     restart.run();
@@ -164,11 +191,16 @@ class WrongClockScenarioTest {
     long sendTimeMs = scenario.kernel.getWallTimeMs();
     Map<String, String> fields =
         Map.of(
-            "topic", RemotingTopic.NAME,
-            "producerGroup", "shop",
-            "queueId", "0",
-            "bornTimestamp", Long.toString(sendTimeMs),
-            "properties", "__SHARDINGKEY\1%s\2TIMER_DELAY_MS\1%d\2".formatted(key, DELAY_MS));
+            "topic",
+            RemotingTopic.NAME,
+            "producerGroup",
+            "shop",
+            "queueId",
+            "0",
+            "bornTimestamp",
+            Long.toString(sendTimeMs),
+            "properties",
+            "__SHARDINGKEY\1%s\2TIMER_DELAY_MS\1%d\2".formatted(key, DELAY_MS));
     CompletableFuture<Integer> code = new CompletableFuture<>();
     RemotingChannel target = channel;
     runtime.execute(

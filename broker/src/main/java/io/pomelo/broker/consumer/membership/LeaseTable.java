@@ -11,6 +11,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import io.pomelo.raft.machine.ReplicatedLog;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -202,14 +203,38 @@ public final class LeaseTable implements AssignmentListener {
       LongConsumer onExpired) {
     long nowNanos = lastCheckNanos;
     if (elapsedNanos > PAUSE_THRESHOLD_NANOS) {
-      // This process was paused, so the members' heartbeats are unread rather than missing.
-      leasesByMembershipId.replaceAll(
-          (_, lease) -> new Lease(nowNanos + expiryNanos, lease.connection()));
+      extendLeases(leasesByMembershipId, elapsedNanos, expiryNanos / 2);
     }
     while (!leasesByMembershipId.isEmpty()
         && nowNanos - leasesByMembershipId.firstEntry().getValue().deadlineNanos() >= 0) {
       onExpired.accept(leasesByMembershipId.pollFirstEntry().getKey());
     }
+  }
+
+  /**
+   * This process was paused, so heartbeats may be unread rather than missing. As after an election,
+   * a lease gains up to {@code pauseNanos}, until {@code maxRemainingNanos} remain.
+   */
+  private void extendLeases(
+      SequencedMap<Long, Lease> leasesByMembershipId, long pauseNanos, long maxRemainingNanos) {
+    leasesByMembershipId.replaceAll(
+        (membershipId, lease) -> {
+          Suspension suspension = suspensions.get(membershipId);
+          // A later deadline belongs to a resumption that awaits its commit.
+          if (suspension != null && suspension.deadlineNanos() - lease.deadlineNanos() >= 0) {
+            return lease;
+          }
+          long remainingNanos = lease.deadlineNanos() - lastCheckNanos;
+          return new Lease(
+              lease.deadlineNanos() + Math.clamp(maxRemainingNanos - remainingNanos, 0, pauseNanos),
+              lease.connection());
+        });
+    leasesByMembershipId.entrySet().stream()
+        .map(entry -> Map.entry(entry.getKey(), entry.getValue()))
+        .sorted(
+            Comparator.comparingLong(entry -> entry.getValue().deadlineNanos() - lastCheckNanos))
+        .toList()
+        .forEach(entry -> leasesByMembershipId.putLast(entry.getKey(), entry.getValue()));
   }
 
   @Override

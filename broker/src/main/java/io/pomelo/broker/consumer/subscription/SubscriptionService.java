@@ -246,7 +246,8 @@ public final class SubscriptionService {
   }
 
   public void onLeadershipGained() {
-    leadershipStartMs = context.clock().getWallTimeMs();
+    // A time that is too early could skip messages, whereas a late one only replays them.
+    leadershipStartMs = Math.max(context.clock().getWallTimeMs(), context.getGroupTimeMs());
     resolver = new StartResolver(context, state, controller);
     publisher = new SubscriptionPublisher(context, state, controller);
     horizon.onLeadershipGained();

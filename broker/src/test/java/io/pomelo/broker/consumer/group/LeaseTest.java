@@ -14,7 +14,6 @@ import io.pomelo.broker.consumer.membership.LeaseTable;
 import io.pomelo.broker.consumer.state.Member;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
@@ -229,7 +228,6 @@ class LeaseTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "consumer-leader-pause-restarts-dead-lease", message = "queues")
   void leaderPauseDoesNotProlongTheLeaseOfADisconnectedMember() {
     fixture.closeConnection(owner.connection);
     advanceWithHeartbeats(fixture, 2000, standby);
@@ -241,7 +239,6 @@ class LeaseTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "consumer-leader-pause-restarts-dead-lease", message = "queues")
   void shortLeaderPauseDoesNotProlongTheLeaseOfAMemberThatFailsDuringIt() {
     fixture.clock.advanceMs(1100);
 
