@@ -144,6 +144,25 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /** Others take the group's time. journal/group-time.md has the effect of each exception. */
+  @Test
+  void onlyListedClassesReadTheLocalWallClock() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages("broker connector rocketmq grpc"))
+        .and()
+        .haveNameNotMatching(
+            ".*\\.(MedianWallClock|SendAge|RecordIds|SubscriptionService|MovedCancellations"
+                + "|TimerService|PurgeProposer|ArchiveService|LoadService)(\\$.*)?")
+        .should()
+        .callMethod(Clock.class, "getWallTimeMs")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .check(CLASSES);
+  }
+
   /**
    * An operation that changes several broker groups or nodes is a record in the controller.
    * Bootstrap, restore and promotion run without one, from {@code server.admin} and {@code

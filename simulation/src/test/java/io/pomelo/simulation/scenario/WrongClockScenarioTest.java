@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.TransactionState;
 import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.simulation.cluster.Machine;
@@ -90,6 +91,17 @@ class WrongClockScenarioTest {
 
     assertThat(checkedIds).as("check count").hasSizeGreaterThanOrEqualTo(2);
     assertThat(scenario.listLogLines("has been open for")).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "remoting-fast-clock-of-two-delays-timers", message = "lateness")
+  void fastClockOfTwoDoesNotProlongADelay() {
+    startCluster(1);
+    Runnable restart = Scenario.stopNode(listPeers().getFirst());
+    restartAllNodes(HOUR_MS, 4000);
+    restart.run();
+
+    assertTimersArriveOnTimeAndInOrder();
   }
 
   static LongStream listSeeds() {
