@@ -192,7 +192,9 @@ public final class AttemptHistory implements BrokerComponent {
     StoredCalls.Entry equalCall = attempt.hasGeneratedId() ? null : findCall(attempt);
     return (equalCall != null && equalCall.bornAtMs() >= attempt.bornAtMs())
         || (attempt.identity() != null
-            && fences.mayHaveBeenFenced(attempt.identity(), attempt.bornAtMs()));
+            && (fences.mayHaveBeenFenced(attempt.identity(), attempt.bornAtMs())
+                || (context.log().getFormatVersion() >= FormatVersion.V5
+                    && fences.precedesRecalledRequest(attempt.identity()))));
   }
 
   /**

@@ -58,6 +58,12 @@ final class RecallFences {
     return fence != null && fence.coversAttempt(identity, bornAtMs);
   }
 
+  /** Returns whether a fence would cover the attempt if the client's clock had been set back. */
+  boolean precedesRecalledRequest(AttemptIdentity identity) {
+    Fence fence = fencesByFingerprint.get(identity.fingerprint());
+    return fence != null && identity.mayPrecede(fence.attempt().identity());
+  }
+
   /** Returns whether an evicted fence may have covered the attempt. */
   boolean mayHaveBeenFenced(AttemptIdentity identity, long bornAtMs) {
     return bornAtMs <= evictions.getMarkMs(identity.senderId());

@@ -94,7 +94,7 @@ class AttemptTrackingTest {
                 createTimerAttempt(identify(1, Integer.MAX_VALUE), bornAtMs, Tracking.VERIFIED),
                 createTimerAttempt(identify(1, Integer.MIN_VALUE + 1), bornAtMs, Tracking.TRACKED),
                 createTimerAttempt(
-                    identify(1, Integer.MAX_VALUE), bornAtMs + 1, Tracking.TRACKED)));
+                    identify(1, Integer.MAX_VALUE), bornAtMs + 1, Tracking.VERIFIED)));
 
     assertThat(listErrorCodes(response)).containsExactly(ErrorCode.ATTEMPT_WITHDRAWN);
     assertThat(response.rejections().getFirst().recordIndex()).isZero();
@@ -181,6 +181,23 @@ class AttemptTrackingTest {
         .containsExactly(ErrorCode.ATTEMPT_OVERTAKEN);
     assertThat(
             node.sendAttempt(timer, createTimerAttempt(identify(1, 1), bornAtMs, Tracking.VERIFIED))
+                .rejections())
+        .isEmpty();
+  }
+
+  /** The client's clock may have been set back before the recalled attempt. */
+  @Test
+  void earlierRequestWithALaterBornTimeThanARecalledOneNeedsAProbe() {
+    recallAttempt(identify(1, 2));
+    long laterMs = bornAtMs + 60_000;
+
+    assertThat(
+            listErrorCodes(
+                node.sendAttempt(
+                    timer, createTimerAttempt(identify(1, 1), laterMs, Tracking.TRACKED))))
+        .containsExactly(ErrorCode.ATTEMPT_OVERTAKEN);
+    assertThat(
+            node.sendAttempt(timer, createTimerAttempt(identify(1, 1), laterMs, Tracking.VERIFIED))
                 .rejections())
         .isEmpty();
   }
