@@ -8,6 +8,7 @@ import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ProducerOptions;
+import io.pomelo.client.TopicSettings;
 import io.pomelo.server.admin.NodeState;
 import io.pomelo.server.cluster.LocalCluster;
 import java.io.IOException;
@@ -52,7 +53,10 @@ class ManyQueuesTest {
       throws Exception {
     try (LocalCluster cluster = TestClusters.startCluster(directory, 1);
         PomeloClient client = PomeloClient.builder().servers(cluster.getServers()).build()) {
-      client.newAdminClient().createTopic("orders", QUEUE_COUNT);
+      // The index files reduce the automatic quota to 61 MiB, and the messages have 68 MiB.
+      client
+          .newAdminClient()
+          .createTopic("orders", QUEUE_COUNT, TopicSettings.NONE.withBacklogQuotaBytes(96L << 20));
       sendMessages(client);
       assertProcessLimits(cluster);
 

@@ -86,6 +86,11 @@ class ObjectStorageTest {
       Instant middle = awaitNextSecond();
       int middleNumber = messageIds.size();
       sendMessages(client, DISK_MESSAGES / 2);
+      // Only a node whose uploads have caught up has space for the sends during an outage.
+      await()
+          .atMost(TIMEOUT)
+          .ignoreException(UncheckedIOException.class)
+          .until(() -> computeSize(directory.resolve("s3")) > DISK_BUDGET_BYTES);
 
       server.close();
       sendMessages(client, DISK_MESSAGES / 16);
@@ -435,6 +440,12 @@ class ObjectStorageTest {
     }
     assertThat(List.copyOf(idsByNumber.values()))
         .isEqualTo(messageIds.subList(firstNumber, messageIds.size()));
+  }
+
+  private static long computeSize(Path root) throws IOException {
+    try (Stream<Path> files = Files.walk(root)) {
+      return files.mapToLong(file -> file.toFile().length()).sum();
+    }
   }
 
   static String runCommand(int expectedExitCode, String... arguments) {

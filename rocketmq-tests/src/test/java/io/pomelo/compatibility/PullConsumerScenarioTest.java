@@ -66,7 +66,10 @@ class PullConsumerScenarioTest extends Scenario {
         producer.send(createBodies(5).stream().map(this::createMessage).toList()).getMessageQueue();
     DefaultMQPullConsumer consumer = startPullConsumer(group);
     awaitAssertion(() -> assertThat(consumer.fetchConsumeOffset(queue, true)).isZero());
-    consumer.updateConsumeOffset(queue, consumer.pull(queue, "*", 0, 1).getNextBeginOffset());
+    long nextOffset = consumer.pull(queue, "*", 0, 1).getNextBeginOffset();
+    // The first pull subscribes the client, whose next rebalance removes the queue's stored offset.
+    awaitAssertion(() -> assertThat(consumer.fetchMessageQueuesInBalance(topic)).contains(queue));
+    consumer.updateConsumeOffset(queue, nextOffset);
     consumer.getOffsetStore().updateConsumeOffsetToBroker(queue, 1, false);
     if (!usesOffsetStore) {
       consumer.getOffsetStore().removeOffset(queue);
