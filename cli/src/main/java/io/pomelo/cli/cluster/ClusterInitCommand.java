@@ -113,6 +113,7 @@ final class ClusterInitCommand implements Callable<Integer> {
       commonSettings.set(Setting.WITNESS_DIRECTORY, witnessDirectory.toAbsolutePath());
     }
     if (!insecure) {
+      new ClusterSecurity(cluster).checkAuthorityUsable();
       commonSettings.set(Setting.SECURITY_DIRECTORY, ClusterSecurity.NODE_SUBDIRECTORY);
     }
     cluster.writeSettings(

@@ -3,7 +3,6 @@ package io.pomelo.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.cli.CommandResult;
-import io.pomelo.protocol.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +27,6 @@ class ClusterAuthorityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "user-standby-init-replaces-authority", message = "the authority's files")
   void initializationOfAStandbyIsRefusedUntilTheKeyIsBack() throws IOException {
     Path standby = cluster.resolve("standby");
 
@@ -43,7 +41,6 @@ class ClusterAuthorityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "user-standby-init-replaces-authority", message = "the authority's files")
   void securingIsRefusedAfterTheNodesKeysHaveMovedToTheirHosts() throws IOException {
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       Files.move(

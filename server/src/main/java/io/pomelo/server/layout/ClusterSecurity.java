@@ -37,17 +37,32 @@ public final class ClusterSecurity {
     return directory.getNodeDirectory(nodeId).resolve(NODE_SUBDIRECTORY);
   }
 
+  /** Throws if either region already trusts an authority, and that has no key here. */
+  public void checkAuthorityUsable() throws IOException {
+    if (!keys.hasAuthority() && (keys.hasTrustedCertificate() || hasNodeKeyInEitherRegion())) {
+      throw new ConfigurationException(
+          "the cluster has certificates, but "
+              + keys.getAuthorityDirectory()
+              + " has no key; put ca.key back, or run this where the cluster was initialized");
+    }
+  }
+
+  private boolean hasNodeKeyInEitherRegion() throws IOException {
+    ClusterDirectory first = directory.getFirstRegion();
+    for (ClusterDirectory region : List.of(first, first.getSecondRegion())) {
+      if (region.hasCluster() && findNodeWithKey(region.readConfigs()).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Creates or renews whatever the nodes need, and returns the ids of those whose files changed.
    */
   public List<Integer> secureNodes(boolean rotateAdminSecret) throws IOException {
+    checkAuthorityUsable();
     List<NodeConfig> configs = directory.readConfigs();
-    if (!keys.hasAuthority() && findNodeWithKey(configs).isPresent()) {
-      throw new ConfigurationException(
-          "the nodes have certificates, but "
-              + keys.getAuthorityDirectory()
-              + " has no key; run this where the cluster was initialized");
-    }
     List<NodeConfig> members =
         configs.stream().filter(config -> !directory.isRemoved(config.nodeId())).toList();
     // A host that is refused must not leave the cluster partly secured.

@@ -28,6 +28,12 @@ public record ClusterKeys(Path clusterDirectory) {
     return CertificateAuthority.existsIn(getAuthorityDirectory());
   }
 
+  /** Returns whether a file names an authority, whose key may be kept elsewhere. */
+  public boolean hasTrustedCertificate() {
+    return Files.exists(getAdminFile())
+        || Files.exists(getAuthorityDirectory().resolve(SecurityFiles.AUTHORITY_FILE));
+  }
+
   /** Creates the authority and the admin secret if they are missing, and writes the admin file. */
   public void createKeys(boolean rotateAdminSecret) throws IOException {
     try {
