@@ -19,9 +19,16 @@ public interface CredentialAdmin {
   /**
    * The result of a committed change.
    *
-   * @param unconfirmedNodeIds the nodes that were down or behind; they follow when they catch up
+   * @param unconfirmedNodeIds the members and spares that were down or behind; they follow when
+   *     they catch up
+   * @param unconfirmedAddresses the same for standby, fenced and removed nodes, which have no id in
+   *     the primary region
    */
-  record ChangeResult(List<Integer> unconfirmedNodeIds) {}
+  record ChangeResult(List<Integer> unconfirmedNodeIds, List<String> unconfirmedAddresses) {
+    public ChangeResult(List<Integer> unconfirmedNodeIds) {
+      this(unconfirmedNodeIds, List.of());
+    }
+  }
 
   /** Creates a credential. Take {@code secret} from {@link Secret#generateRandom}. */
   ChangeResult createCredential(
@@ -46,6 +53,9 @@ public interface CredentialAdmin {
    * is empty if the node has not answered.
    */
   Map<Integer, Optional<PreviousLogins>> listPreviousLogins(String name);
+
+  /** As {@link #listPreviousLogins}, for the standby region's nodes, by client address. */
+  Map<String, Optional<PreviousLogins>> listStandbyPreviousLogins(String name);
 
   ChangeResult retirePreviousSecret(String name);
 

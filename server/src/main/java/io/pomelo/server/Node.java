@@ -1,6 +1,5 @@
 package io.pomelo.server;
 
-import io.pomelo.broker.Broker;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.NodeMetadata;
@@ -19,7 +18,6 @@ import io.pomelo.server.environment.NodeEnvironment;
 import io.pomelo.server.leadership.StolenTime;
 import io.pomelo.server.objectstore.NodeStore;
 import io.pomelo.server.security.ConnectionLimits;
-import io.pomelo.server.security.CredentialVersionFile;
 import io.pomelo.server.security.NodeSecurity;
 import io.pomelo.server.security.PrivateFiles;
 import io.pomelo.server.support.Failures;
@@ -58,7 +56,7 @@ public final class Node implements AutoCloseable {
   private final @Nullable NodeSecurity security;
   private final NodeDirectory directory;
   private final ReplicaThread replicaThread;
-  private final CredentialVersionFile credentialVersion;
+  private final @Nullable NodeCredentials credentials;
   private final NodeRouter router;
   private final ClientListener clientListener;
   private final RocketMqListener rocketMqListener;
@@ -90,26 +88,25 @@ public final class Node implements AutoCloseable {
             config.budgets().getColdReadThreadCount(),
             config.io().getSpinTime(ThreadRole.LOG));
     controllerThreads = new StorageThreads("controller", replicaThread, 1, Duration.ZERO);
-    credentialVersion =
-        new CredentialVersionFile(
-            config.dataDirectory(), fileSystem, controllerThreads.getExecutors());
     objectStore = config.objectStore() == null ? null : new NodeStore(config.objectStore());
+    NodeEnvironment environment =
+        new NodeEnvironment(
+            Clock.SYSTEM,
+            new SplittableRandom(),
+            fileSystem,
+            Sockets.ALLOCATOR,
+            ProcessHandle.current().pid(),
+            brokerThreads.getExecutors(),
+            controllerThreads.getExecutors(),
+            this::createTransport,
+            new NodeConnections(replicaThread, this::findPeer, security),
+            security == null ? () -> "" : security::getNodeSecret,
+            objectStore == null ? null : objectStore.getConnection());
     router =
         new NodeRouter(
             directory,
             ReplicaLimits.deriveFrom(config.budgets(), config.scrub(), config.io()),
-            new NodeEnvironment(
-                Clock.SYSTEM,
-                new SplittableRandom(),
-                fileSystem,
-                Sockets.ALLOCATOR,
-                ProcessHandle.current().pid(),
-                brokerThreads.getExecutors(),
-                controllerThreads.getExecutors(),
-                this::createTransport,
-                new NodeConnections(replicaThread, this::findPeer, security),
-                security == null ? () -> "" : security::getNodeSecret,
-                objectStore == null ? null : objectStore.getConnection()));
+            environment);
 
     clientListener =
         new ClientListener(
@@ -139,8 +136,11 @@ public final class Node implements AutoCloseable {
                               kind.getLabel(),
                               byteCount.doubleValue())));
         });
-    if (security != null) {
-      router.connectSecurity(security);
+    if (security == null) {
+      credentials = null;
+    } else {
+      credentials = new NodeCredentials(directory, router, security, environment);
+      router.connectSecurity(security, credentials);
     }
     httpListener =
         new HttpListener(
@@ -203,7 +203,9 @@ public final class Node implements AutoCloseable {
   }
 
   private void recoverReplicas() throws IOException {
-    credentialVersion.loadVersion();
+    if (credentials != null) {
+      credentials.loadFiles();
+    }
     BootstrapPlan plan = directory.readPlan();
     if (plan == null) {
       LOGGER.info("Waiting for 'pomelo cluster bootstrap', or for a node of an existing cluster");
@@ -256,31 +258,16 @@ public final class Node implements AutoCloseable {
           .setCpuPacingShare(config.io().spinningThreads().isEmpty() ? pacingShare : 0);
       replicas.getBrokerReplica().setStolenPercent(stolenTime.updatePercent());
       rocketMqListener.setFenced(replicas.getBrokerReplica().getRegion().isFenced());
-      pollReplicas(replicas);
+      replicas.poll();
       replicaThread.setMaxPollDelayMs(replicas.getMaxPollDelayMs());
       clientListener.setCommitIntervalNanos(
           replicas.getBrokerReplica().getLog().getCommitIntervalNanos());
     }
     router.poll();
-    clientListener.flushResponses();
-  }
-
-  private void pollReplicas(NodeReplicas replicas) {
-    replicas.poll();
-    if (security != null) {
-      // Before the responses are flushed, so that a version is enforced once a client has seen it.
-      Broker broker = replicas.getBroker();
-      credentialVersion.scanLog(replicas.getBrokerReplica().getExport());
-      // A backup may have credentials that were deleted since.
-      boolean mayHaveLostMetadata =
-          replicas.getBrokerReplica().isRestored()
-              || broker.getQueues().getConfirmation().isPending();
-      boolean isCurrent = broker.isCurrent() || router.isCurrentStandby();
-      if (!mayHaveLostMetadata
-          && credentialVersion.tryAdoptVersion(broker.getMetadata().getCredentials(), isCurrent)) {
-        security.updateMetadata(broker.getMetadata(), isCurrent);
-      }
+    if (credentials != null) {
+      credentials.poll();
     }
+    clientListener.flushResponses();
   }
 
   /** Moves leadership and RocketMQ clients to other nodes, and then releases everything. */

@@ -313,6 +313,15 @@ public final class NodeReplicas {
     }
   }
 
+  /** Returns whether the cluster was restored or promoted without this node's group. */
+  boolean isExcluded() {
+    return exclusionProbe.isExcluded() || getBroker().getQueues().getExclusion().isExcluded();
+  }
+
+  boolean isRemoved() {
+    return removalProbe.isRemoved();
+  }
+
   long getMaxPollDelayMs() {
     Replica<Controller> controller = controllerHost.getOpenReplica();
     long delayMs = broker.getMaxPollDelayMs();

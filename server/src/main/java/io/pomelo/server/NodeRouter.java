@@ -38,7 +38,6 @@ import io.pomelo.protocol.node.NodeVersion;
 import io.pomelo.protocol.node.RelayRequest;
 import io.pomelo.protocol.node.SignedCommit;
 import io.pomelo.protocol.node.TransferLeadershipRequest;
-import io.pomelo.protocol.security.CredentialTable;
 import io.pomelo.protocol.security.PreviousLogins;
 import io.pomelo.raft.Replica;
 import io.pomelo.raft.config.RemoteNodeIds;
@@ -93,7 +92,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   private Executor replicaThread = Runnable::run;
   private Function<String, PreviousLogins> previousLogins = _ -> new PreviousLogins(0, List.of());
   private Consumer<List<MetricSample>> processMetrics = _ -> {};
-  private Consumer<CredentialTable> spareCredentialsListener = _ -> {};
+  private @Nullable NodeCredentials credentials;
   private @Nullable DataVolume dataVolume;
   private SettingTable settings = SettingTable.EMPTY;
   private Consumer<SettingTable> settingsListener = _ -> {};
@@ -159,9 +158,13 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
     }
   }
 
-  void connectSecurity(NodeSecurity security) {
+  void connectSecurity(NodeSecurity security, NodeCredentials credentials) {
     previousLogins = security::listPreviousLogins;
-    spareCredentialsListener = security::updateSpareCredentials;
+    this.credentials = credentials;
+  }
+
+  RegionAgent getRegions() {
+    return regions;
   }
 
   /** Completes when the node must be closed and started again, because its group has changed. */
@@ -387,6 +390,9 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
           handleCopyRequest(request, request.decodeBody(body, CopyGroupRequest::decode));
       case LIST_PREVIOUS_LOGINS ->
           request.sendResponse(previousLogins.apply(request.decodeBody(body, Wire::readString)));
+      case FOLLOW_CREDENTIALS -> requireCredentials().handleFollowRequest(request, body);
+      case CONFIRM_CREDENTIALS -> requireCredentials().handleConfirmRequest(request, body);
+      case READ_CREDENTIALS -> request.sendResponse(requireCredentials().describeTables());
       case EXCHANGE_COMMIT ->
           requireUnfencedReplicas()
               .getWitnesses()
@@ -440,8 +446,8 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
           describeNode() + " is not node " + probe.nodeId() + " of cluster " + probe.clusterId());
     }
     adoptSettings(probe.settings());
-    if (getGroupId() == NodeMetadata.NO_GROUP) {
-      spareCredentialsListener.accept(probe.credentials());
+    if (getGroupId() == NodeMetadata.NO_GROUP && credentials != null) {
+      credentials.adoptProbedTable(probe.credentials());
     }
     long topologyVersion = plan == null ? 0 : getTopology().version();
     // A later topology may have returned the node to its group, and an earlier one lacks members.
@@ -647,6 +653,13 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
                   : " is not bootstrapped; run 'pomelo cluster bootstrap'"));
     }
     return replicas;
+  }
+
+  private NodeCredentials requireCredentials() {
+    if (credentials == null) {
+      throw new PomeloException(ErrorCode.UNSUPPORTED_REQUEST, describeNode() + " is not secured");
+    }
+    return credentials;
   }
 
   private String describeNode() {

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -45,8 +46,8 @@ public final class CredentialCommand {
 
     void applyChange(String status, Function<CredentialAdmin, ChangeResult> change) {
       try (PomeloClient connection = client.openClient()) {
-        List<Integer> nodeIds =
-            change.apply(connection.newAdminClient().getCredentials()).unconfirmedNodeIds();
+        ChangeResult result = change.apply(connection.newAdminClient().getCredentials());
+        List<Integer> nodeIds = result.unconfirmedNodeIds();
         output.printObject(new ChangeRow(name, status));
         if (!nodeIds.isEmpty()) {
           output
@@ -55,6 +56,14 @@ public final class CredentialCommand {
                   "warning: nodes "
                       + nodeIds
                       + " have not confirmed the change; they enforce it once they catch up");
+        }
+        if (!result.unconfirmedAddresses().isEmpty()) {
+          output
+              .getErr()
+              .println(
+                  "warning: the standby, fenced or removed nodes at "
+                      + result.unconfirmedAddresses()
+                      + " have not confirmed the change; a failover to a standby that lacks it undoes it until 'pomelo cluster standby rejoin'");
         }
       }
     }
@@ -202,13 +211,11 @@ public final class CredentialCommand {
       description = "Remove the previous secret of a credential, and close its connections.")
   void retirePreviousSecret(@Mixin Target target, @Mixin ForceOption force) throws IOException {
     try (PomeloClient connection = target.client.openClient()) {
-      connection
-          .newAdminClient()
-          .getCredentials()
-          .listPreviousLogins(target.name)
-          .forEach(
-              (nodeId, logins) ->
-                  describeLogins(nodeId, logins).ifPresent(target.output.getErr()::println));
+      CredentialAdmin admin = connection.newAdminClient().getCredentials();
+      Stream.of(admin.listPreviousLogins(target.name), admin.listStandbyPreviousLogins(target.name))
+          .flatMap(loginsByNode -> loginsByNode.entrySet().stream())
+          .flatMap(entry -> describeLogins(entry.getKey(), entry.getValue()).stream())
+          .forEach(target.output.getErr()::println);
     }
     force.requireConfirmation(
         "Disconnect the clients that use the previous secret of '" + target.name + "'?");
@@ -222,16 +229,16 @@ public final class CredentialCommand {
     target.applyChange("deleted", admin -> admin.deleteCredential(target.name));
   }
 
-  private static Optional<String> describeLogins(int nodeId, Optional<PreviousLogins> answer) {
+  private static Optional<String> describeLogins(Object node, Optional<PreviousLogins> answer) {
     if (answer.isEmpty()) {
-      return Optional.of("Node " + nodeId + " has not listed its connections.");
+      return Optional.of("Node " + node + " has not listed its connections.");
     }
     return answer
         .filter(logins -> logins.count() > 0)
         .map(
             logins ->
-                "Node %d has %d connections with the previous secret: %s"
-                    .formatted(nodeId, logins.count(), String.join(", ", logins.addresses())));
+                "Node %s has %d connections with the previous secret: %s"
+                    .formatted(node, logins.count(), String.join(", ", logins.addresses())));
   }
 
   private static List<String> formatPermissions(CredentialDescription credential) {

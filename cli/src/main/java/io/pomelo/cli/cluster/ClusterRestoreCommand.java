@@ -193,6 +193,14 @@ final class ClusterRestoreCommand implements Callable<Integer> {
                         node.clientAddress().toString(),
                         node.dataDirectory().toString()))
             .toList());
+    if (restore.mayBeSecured()) {
+      output
+          .getErr()
+          .println(
+              "warning: unless the controller or a group has kept its data, the credentials return to their state of "
+                  + summary.takenAt()
+                  + ". Repeat each later 'credential delete', 'revoke' and 'retire' before clients can reach the nodes; 'pomelo credential list' shows the restored ones.");
+    }
     output.getErr().println("Start all nodes once they are restored. They need no bootstrap.");
     return ExitCode.OK;
   }

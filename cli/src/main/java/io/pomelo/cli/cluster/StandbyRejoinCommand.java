@@ -4,6 +4,7 @@ import io.pomelo.cli.common.ForceOption;
 import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.protocol.node.NodeDescriptor;
+import io.pomelo.server.admin.CredentialReplay;
 import io.pomelo.server.admin.RegionRejoin;
 import io.pomelo.server.admin.StandbyAdmin;
 import java.io.IOException;
@@ -42,6 +43,8 @@ final class StandbyRejoinCommand implements Callable<Integer> {
       adoption.checkDecisions(rejoin.listTransactions());
       force.requireConfirmation(
           "The unshipped messages will follow the newer ones of their keys, and each run sends them again. Continue?");
+      CredentialReplay.replayChanges(
+          standby.fetchView(), client.newAdminClient().getCredentials(), output.getErr()::println);
       output.printObject(adoption.runAdoption(rejoin::deliverUnshippedData));
       rejoin.endFence();
     }

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.pomelo.cli.CommandResult;
 import io.pomelo.client.Credentials;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalClusterBuilder;
 import io.pomelo.server.cluster.LocalRegions;
@@ -28,8 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Tries a deleted, a revoked and a retired credential on each port of each kind of node. */
 class CredentialRevocationTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
-  private static final List<String> PERMISSIONS =
-      List.of("--monitor", "--produce=orders");
+  private static final List<String> PERMISSIONS = List.of("--monitor", "--produce=orders");
 
   private record Endpoint(NodeConfig node, NodePort port) {}
 
@@ -52,23 +50,18 @@ class CredentialRevocationTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "user-removed-node-accepts-deleted-credential",
-      message = "endpoints that accept a withdrawn credential")
   void removedStandbyEnforcesChanges() throws Exception {
     startRegions(configureCluster());
     List<Endpoint> endpoints = listEndpoints(listAllNodes());
     CredentialSet credentials = createCredentials("removed", endpoints);
 
     runStandby("remove", "--force").parseJson();
+    awaitFollowers(endpoints);
 
     assertWithdrawalIsEnforced(credentials, endpoints);
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "user-removed-node-accepts-deleted-credential",
-      message = "endpoints that accept a withdrawn credential")
   void removedGroupAndRemovedSpareEnforceChanges() throws Exception {
     startCluster(configureCluster().groupCount(2).spareCount(1));
     List<Endpoint> endpoints = listEndpoints(first.getConfigs());
@@ -77,6 +70,7 @@ class CredentialRevocationTest {
     // With --directory, the commands would stop the nodes.
     runOnCluster("cluster", "remove-group", "1", "--force");
     runOnCluster("cluster", "remove-spare", "6", "--force");
+    awaitFollowers(endpoints);
 
     assertWithdrawalIsEnforced(credentials, endpoints);
 
@@ -89,9 +83,6 @@ class CredentialRevocationTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "user-switchover-spare-keeps-deleted-credential",
-      message = "endpoints that accept a withdrawn credential")
   void bothRegionsAndTheirSparesEnforceChangesBeforeAndAfterASwitchover() throws Exception {
     startRegions(configureCluster().spareCount(1));
     List<Endpoint> primaryEndpoints = listEndpoints(first.getConfigs());
@@ -105,9 +96,6 @@ class CredentialRevocationTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "user-fenced-region-keeps-deleted-credential",
-      message = "endpoints that accept a withdrawn credential")
   void fencedRegionEnforcesChanges() throws Exception {
     startRegions(configureCluster());
     CredentialSet credentials = createCredentials("fenced", listEndpoints(listAllNodes()));
@@ -121,9 +109,6 @@ class CredentialRevocationTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "user-failover-revives-deleted-credential",
-      message = "the warnings of the changes")
   void rejoinRepeatsTheChangesThatTheStandbyMissed() throws Exception {
     startRegions(configureCluster());
     CredentialSet credentials = createCredentials("unshipped", listEndpoints(listAllNodes()));
@@ -147,6 +132,12 @@ class CredentialRevocationTest {
     for (String name : List.of("unshipped-retired-next", "unshipped-created", "created-later")) {
       awaitAcceptance(listEndpoints(listAllNodes()), name);
     }
+  }
+
+  /** A command waits for a removed node once that has asked for the credentials. */
+  private void awaitFollowers(List<Endpoint> endpoints) {
+    createCredential("after-removal");
+    awaitAcceptance(endpoints, "after-removal");
   }
 
   private void assertRefusedAfterRejoin(CredentialSet credentials) throws Exception {
@@ -295,7 +286,13 @@ class CredentialRevocationTest {
 
   private CommandResult runStandby(String subcommand, String option) {
     return CommandResult.runCommand(
-        "cluster", "standby", subcommand, option, "--directory", getClusterDirectory(), "--output=json");
+        "cluster",
+        "standby",
+        subcommand,
+        option,
+        "--directory",
+        getClusterDirectory(),
+        "--output=json");
   }
 
   private CommandResult runStandby(String subcommand) {

@@ -50,6 +50,12 @@ class SecuredBackupTest {
   }
 
   @Test
+  void restoreWarnsThatItRevivesWithdrawnCredentials() {
+    assertThat(restoreCluster("--disk-budget=256MiB").errorOutput())
+        .contains("the credentials return to their state of", "'credential delete'");
+  }
+
+  @Test
   void unsecuredClusterIsRefusedUnlessRequested() throws IOException {
     Path dataDirectory = configureCluster(target).build().getDataDirectory(0);
 

@@ -14,36 +14,33 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.ChangeCredentialRequest.Action;
 import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.GetMetadataRequest;
-import io.pomelo.protocol.metadata.MetadataUpdate;
-import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.security.CredentialDescription;
 import io.pomelo.protocol.security.Permission;
 import io.pomelo.protocol.security.PreviousLogins;
 import io.pomelo.protocol.security.Quotas;
 import io.pomelo.protocol.security.Secret;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** Sends credential changes to the controller, and waits for the nodes to apply them. */
 final class ClusterCredentialAdmin implements CredentialAdmin {
   private static final Secret NO_SECRET = new Secret("");
-  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final ClusterClient cluster;
   private final ClientRuntime runtime;
   private final ControllerRequests controller;
+  private final NodeQueries queries;
+  private final CredentialConfirmer confirmer;
 
   ClusterCredentialAdmin(ClusterClient cluster) {
     this.cluster = cluster;
     runtime = cluster.getRuntime();
     controller = new ControllerRequests(cluster);
+    queries = new NodeQueries(cluster);
+    confirmer = new CredentialConfirmer(cluster);
   }
 
   @Override
@@ -88,12 +85,34 @@ final class ClusterCredentialAdmin implements CredentialAdmin {
 
   @Override
   public Map<Integer, Optional<PreviousLogins>> listPreviousLogins(String name) {
+    NodeQueries.Query<Optional<PreviousLogins>> query = createLoginQuery(name);
+    return runWithMetadata(metadata -> queries.queryNodes(metadata, query));
+  }
+
+  @Override
+  public Map<String, Optional<PreviousLogins>> listStandbyPreviousLogins(String name) {
+    NodeQueries.Query<Optional<PreviousLogins>> query = createLoginQuery(name);
+    return runWithMetadata(
+        metadata ->
+            confirmer
+                .fetchRemoteAddresses(metadata)
+                .thenCompose(addresses -> queries.queryAddresses(addresses, query)));
+  }
+
+  private static NodeQueries.Query<Optional<PreviousLogins>> createLoginQuery(String name) {
     Limits.checkName("credential", name);
     Call<Optional<PreviousLogins>> call =
         new Call<>(
             FrameType.LIST_PREVIOUS_LOGINS,
             target -> Wire.writeString(target, name),
             body -> Optional.of(PreviousLogins.decode(body)));
+    return (node, callback) ->
+        node.sendRequest(
+            call,
+            Callback.of(callback::onResponse, failure -> callback.onResponse(Optional.empty())));
+  }
+
+  private <T> T runWithMetadata(Function<ClusterMetadata, CompletableFuture<T>> operation) {
     return ClientFuture.runBlocking(
         runtime,
         () ->
@@ -101,20 +120,7 @@ final class ClusterCredentialAdmin implements CredentialAdmin {
                 .<ClusterMetadata>submitOperation(
                     callback ->
                         cluster.getMetadataCache().loadAny(cluster.getRequestTimeout(), callback))
-                .thenCompose(
-                    metadata ->
-                        queryNodes(
-                            metadata,
-                            (nodeId, callback) ->
-                                cluster
-                                    .getConnections()
-                                    .sendRequest(
-                                        nodeId,
-                                        call,
-                                        CONFIRMATION_TIMEOUT,
-                                        Callback.of(
-                                            callback::onResponse,
-                                            failure -> callback.onResponse(Optional.empty()))))));
+                .thenCompose(operation));
   }
 
   @Override
@@ -140,60 +146,6 @@ final class ClusterCredentialAdmin implements CredentialAdmin {
                     operationId ->
                         new ChangeCredentialRequest(
                             operationId, action, name, secret, copy, quotas))
-                .thenCompose(this::awaitNodes));
-  }
-
-  private CompletableFuture<ChangeResult> awaitNodes(ClusterMetadata metadata) {
-    long deadlineNanos = runtime.getClock().getMonotonicNanos() + CONFIRMATION_TIMEOUT.toNanos();
-    return this.<Boolean>queryNodes(
-            metadata,
-            (nodeId, callback) -> pollNode(nodeId, metadata.getVersion(), deadlineNanos, callback))
-        .thenApply(
-            confirmations ->
-                new ChangeResult(
-                    confirmations.entrySet().stream()
-                        .filter(entry -> !entry.getValue())
-                        .map(Map.Entry::getKey)
-                        .toList()));
-  }
-
-  /** Runs {@code query} for all nodes at once, and returns the results in the order of node ids. */
-  private <T> CompletableFuture<Map<Integer, T>> queryNodes(
-      ClusterMetadata metadata, BiConsumer<Integer, Callback<T>> query) {
-    Map<Integer, CompletableFuture<T>> queries = new TreeMap<>();
-    for (NodeMetadata node : metadata.getTopology().listBrokerNodes()) {
-      queries.put(
-          node.nodeId(),
-          cluster.submitOperation(callback -> query.accept(node.nodeId(), callback)));
-    }
-    return ClientFuture.afterAll(runtime, List.copyOf(queries.values()))
-        .thenApply(
-            unused -> {
-              Map<Integer, T> results = new TreeMap<>();
-              queries.forEach((nodeId, result) -> results.put(nodeId, result.join()));
-              return results;
-            });
-  }
-
-  /** Reports whether the node applies {@code version} before the deadline. */
-  private void pollNode(int nodeId, long version, long deadlineNanos, Callback<Boolean> callback) {
-    cluster
-        .getConnections()
-        .sendRequest(
-            nodeId,
-            new Call<>(
-                FrameType.GET_METADATA, new GetMetadataRequest(version), MetadataUpdate::decode),
-            CONFIRMATION_TIMEOUT,
-            Callback.of(
-                update -> {
-                  if (update.version() >= version
-                      || runtime.getClock().getMonotonicNanos() - deadlineNanos >= 0) {
-                    callback.onResponse(update.version() >= version);
-                  } else {
-                    runtime.schedule(
-                        POLL_INTERVAL, () -> pollNode(nodeId, version, deadlineNanos, callback));
-                  }
-                },
-                failure -> callback.onResponse(false)));
+                .thenCompose(confirmer::awaitNodes));
   }
 }

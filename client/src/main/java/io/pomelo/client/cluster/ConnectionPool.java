@@ -111,7 +111,7 @@ public final class ConnectionPool {
   }
 
   /** Sends {@code call} on a new connection, since the node at {@code address} is unknown. */
-  <T> void sendRequest(
+  public <T> void sendRequest(
       ServerAddress address, Call<T> call, Duration timeout, Callback<T> callback) {
     NodeConnection seed = openConnection(address);
     seed.sendRequest(

@@ -33,6 +33,14 @@ public record StoredCredential(
     quotas.encode(target);
   }
 
+  StoredCredential restrictTo(StoredCredential limit) {
+    return new StoredCredential(
+        name,
+        secrets.stream().filter(limit.secrets::contains).toList(),
+        permissions.stream().filter(limit.permissions::contains).toList(),
+        quotas);
+  }
+
   public CredentialDescription toDescription() {
     return new CredentialDescription(name, permissions, quotas, secrets.size() > 1);
   }

@@ -137,15 +137,29 @@ public final class RegionAgent {
         : plan.withTopology(store.getRemoteRegion().translateTopology(plan.topology()));
   }
 
+  /** Returns the nodes of the other region, with their remote ids. */
+  public List<NodeMetadata> listRemoteNodes() {
+    return store.getRemoteRegion().nodes().stream().map(RegionAgent::toRemoteNode).toList();
+  }
+
+  private static NodeMetadata toRemoteNode(NodeDescriptor node) {
+    return new NodeMetadata(
+        RemoteNodeIds.toRemoteId(node.nodeId()),
+        node.groupId(),
+        node.clientAddress(),
+        node.peerAddress());
+  }
+
+  public boolean isRemovedStandby() {
+    return store.getChangeCount() > 0 && isStandbyReplica() && !store.isListed();
+  }
+
   /** Returns the node of the other region, with {@code remoteId} as its id. */
   public @Nullable NodeMetadata findRemoteNode(int remoteId) {
     return store
         .getRemoteRegion()
         .findNode(RemoteNodeIds.toLocalId(remoteId))
-        .map(
-            node ->
-                new NodeMetadata(
-                    remoteId, node.groupId(), node.clientAddress(), node.peerAddress()))
+        .map(RegionAgent::toRemoteNode)
         .orElse(null);
   }
 
@@ -175,7 +189,7 @@ public final class RegionAgent {
       if (!store.isPrimary() && status.isBrokerPublished()) {
         throw newRefusal(type, "the node's metadata does not name the primary region yet");
       }
-      if (isStandbyReplica() && !store.isListed()) {
+      if (isRemovedStandby()) {
         throw newRefusal(type, "the node has been removed from the standby region");
       }
     } else if (type.getTarget() == FrameType.Target.BROKER && isStandbyReplica()) {

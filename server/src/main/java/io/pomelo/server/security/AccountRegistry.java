@@ -43,7 +43,6 @@ final class AccountRegistry {
   private final Map<String, Set<ChannelLogin>> loginsByName = new HashMap<>();
   private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY;
   private volatile boolean isMetadataCurrent;
-  private long spareCredentialsVersion;
 
   /** When the replica caught up; null while it has not. Owned by the replica thread. */
   private @Nullable Long catchUpNanos;
@@ -63,14 +62,15 @@ final class AccountRegistry {
     return metadata;
   }
 
-  /** Called on every poll of the replica thread. It takes the lock only for new credentials. */
-  void updateMetadata(ClusterMetadata applied, boolean isCurrent) {
+  void publishMetadata(ClusterMetadata applied) {
     if (applied.getVersion() > metadata.getVersion()) {
-      if (applied.getCredentials().version() != metadata.getCredentials().version()) {
-        replaceCredentials(applied.getCredentials());
-      }
       metadata = applied;
     }
+  }
+
+  /** Called on every poll of a member's replica thread. */
+  void updateMetadata(ClusterMetadata applied, boolean isCurrent) {
+    publishMetadata(applied);
     if (!isCurrent) {
       isMetadataCurrent = false;
       catchUpNanos = null;
@@ -85,12 +85,9 @@ final class AccountRegistry {
   }
 
   /** Called on the replica thread. */
-  void updateSpareCredentials(CredentialTable table) {
-    if (table.version() > spareCredentialsVersion) {
-      spareCredentialsVersion = table.version();
-      replaceCredentials(table);
-    }
-    isMetadataCurrent = true;
+  void setCredentialsComplete(boolean isComplete) {
+    isMetadataCurrent = isComplete;
+    catchUpNanos = null;
   }
 
   synchronized void setAdminSecretHash(String secretHash) {
@@ -165,7 +162,7 @@ final class AccountRegistry {
             .toList());
   }
 
-  private synchronized void replaceCredentials(CredentialTable table) {
+  synchronized void replaceCredentials(CredentialTable table) {
     Set<String> deletedNames = new HashSet<>(accounts.keySet());
     deletedNames.remove(StoredCredential.ADMIN_NAME);
     for (StoredCredential credential : table.credentials()) {

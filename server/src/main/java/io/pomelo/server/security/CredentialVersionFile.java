@@ -84,6 +84,13 @@ public final class CredentialVersionFile {
     return newVersion == version && (isScanEnded || isCurrent);
   }
 
+  /** Stores the version of credentials that the node has copied from another node. */
+  public void raiseVersion(long newVersion) {
+    if (newVersion > version) {
+      storeVersion(newVersion);
+    }
+  }
+
   private void storeVersion(long newVersion) {
     version = newVersion;
     writes.submitTask(() -> file.write(target -> target.writeLong(newVersion)));

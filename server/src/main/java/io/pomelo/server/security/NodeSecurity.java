@@ -70,18 +70,24 @@ public final class NodeSecurity implements AutoCloseable {
     tls.startReloading();
   }
 
-  /**
-   * Publishes the replica's credentials and queues to the other threads.
-   *
-   * @param isCurrent whether the replica has caught up with its group
-   */
+  /** Publishes the replica's queues to the other threads. */
+  public void publishMetadata(ClusterMetadata metadata) {
+    accounts.publishMetadata(metadata);
+  }
+
+  /** Enforces {@code table}, and closes the connections that it permits less. */
+  public void replaceCredentials(CredentialTable table) {
+    accounts.replaceCredentials(table);
+  }
+
+  /** As {@link #publishMetadata}, for a member, whose refusals are final once it has caught up. */
   public void updateMetadata(ClusterMetadata metadata, boolean isCurrent) {
     accounts.updateMetadata(metadata, isCurrent);
   }
 
-  /** Lets monitoring credentials work on a spare, which never gets {@link #updateMetadata}. */
-  public void updateSpareCredentials(CredentialTable table) {
-    accounts.updateSpareCredentials(table);
+  /** Any other node's refusals are final while {@code isComplete}. */
+  public void setCredentialsComplete(boolean isComplete) {
+    accounts.setCredentialsComplete(isComplete);
   }
 
   public void setMaxConnections(int maxConnections) {

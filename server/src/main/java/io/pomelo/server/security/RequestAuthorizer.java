@@ -133,7 +133,8 @@ public final class RequestAuthorizer {
           this::denyRequest;
       case READ_HISTORY_INDEX, READ_HISTORY_MESSAGES, FIND_HISTORY_OFFSET, LIST_NEEDED_HISTORY ->
           this::denyRequest;
-      case PROBE_NODE, REPORT_BUDGET, RESERVE_QUEUES, RUN_PROGRESS_STEP -> this::denyRequest;
+      case FOLLOW_CREDENTIALS, PROBE_NODE, REPORT_BUDGET, RESERVE_QUEUES, RUN_PROGRESS_STEP ->
+          this::denyRequest;
       case RESET_SUBSCRIPTION -> checkBody(ResetSubscriptionRequest::decode, this::checkReset);
       case MOVE_DEAD_LETTERS ->
           checkBody(MoveDeadLettersRequest::decode, this::checkDeadLetterMove);
@@ -163,10 +164,12 @@ public final class RequestAuthorizer {
           DESCRIBE_EXCLUDED_GROUP,
           STOP_NODE,
           LIST_PREVIOUS_LOGINS,
+          CONFIRM_CREDENTIALS,
           LIST_CREDENTIALS ->
           () -> principal.checkPermission(ADMIN);
       case DESCRIBE_LOG,
           READ_LOG,
+          READ_CREDENTIALS,
           DESCRIBE_CHECKPOINT,
           READ_CHECKPOINT,
           FORCE_MEMBERSHIP,
