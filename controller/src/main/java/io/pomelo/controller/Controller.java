@@ -14,6 +14,7 @@ import io.pomelo.controller.metadata.Relocation;
 import io.pomelo.controller.metadata.ShardStep;
 import io.pomelo.controller.metadata.SplitAnnouncements;
 import io.pomelo.controller.metadata.SubscriptionRequests;
+import io.pomelo.controller.metadata.UnappliedDeletions;
 import io.pomelo.controller.operation.OperationDriver;
 import io.pomelo.controller.placement.GroupBudgets;
 import io.pomelo.protocol.Clock;
@@ -40,7 +41,6 @@ import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
-import io.pomelo.protocol.metadata.MetadataChangeResponse;
 import io.pomelo.protocol.metadata.MoveDeadLettersRequest;
 import io.pomelo.protocol.metadata.OperationRequest;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
@@ -106,6 +106,7 @@ public final class Controller implements StateMachine, RequestHandler {
         section == null ? new MetadataCatalog(initialMetadata) : MetadataCatalog.decode(section);
     catalog.getBudgets().restoreCheckpoint(checkpoint);
     catalog.getHistory().restoreCheckpoint(checkpoint);
+    catalog.getDeletions().restoreCheckpoint(checkpoint);
     catalog.getShards().restoreCheckpoint(checkpoint);
     catalog.getOperations().restoreCheckpoint(checkpoint);
     catalog.getRegistry().restoreCheckpoint(checkpoint);
@@ -265,6 +266,8 @@ public final class Controller implements StateMachine, RequestHandler {
               ChangeSubscriptionsRequest.decode(body), timestampMs, proposer.takeRequest(position));
       case NodeRegistry.COMMAND_TYPE ->
           catalog.getRegistry().applyCommand(body, getMetadata().getTopology());
+      case UnappliedDeletions.COMMAND_TYPE ->
+          catalog.getDeletions().removeDeletions(Wire.readList(body, Wire::readVarLong));
       case GroupBudgets.COMMAND_TYPE -> catalog.getBudgets().readBudget(body);
       default ->
           applyChange(
@@ -294,6 +297,7 @@ public final class Controller implements StateMachine, RequestHandler {
   public void onLeadershipLost() {
     if (driver != null) {
       driver.getReassignments().failRequests();
+      driver.getTopicChanges().failRequests();
     }
     driver = null;
     proposer.failPendingRequests();
@@ -307,6 +311,7 @@ public final class Controller implements StateMachine, RequestHandler {
     builder.addSection(CHECKPOINT_SECTION, section);
     catalog.getBudgets().captureCheckpoint(builder);
     catalog.getHistory().captureCheckpoint(builder);
+    catalog.getDeletions().captureCheckpoint(builder);
     catalog.getShards().captureCheckpoint(builder);
     catalog.getOperations().captureCheckpoint(builder);
     catalog.getRegistry().captureCheckpoint(builder);
@@ -392,6 +397,9 @@ public final class Controller implements StateMachine, RequestHandler {
     if (change instanceof OperationRequest operation) {
       checkOperationSupport(operation);
     }
+    if (change instanceof CreateTopicRequest create) {
+      Objects.requireNonNull(driver).getTopicChanges().checkCreation(create.name());
+    }
     if (change instanceof RaiseQueueCountRequest raise) {
       Objects.requireNonNull(driver).getReassignments().submitSplit(request, raise);
     } else {
@@ -455,11 +463,11 @@ public final class Controller implements StateMachine, RequestHandler {
     try {
       long version = catalog.applyChange(change, log.getFormatVersion());
       if (request != null) {
-        request.sendResponse(new MetadataChangeResponse(version));
+        Objects.requireNonNull(driver).getTopicChanges().sendResponse(request, change, version);
       }
     } catch (PomeloException e) {
       if (request != null) {
-        request.sendError(e.getErrorCode(), e.getMessage());
+        Objects.requireNonNull(driver).getTopicChanges().sendRefusal(request, change, e);
       }
     }
   }

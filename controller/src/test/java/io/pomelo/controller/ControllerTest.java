@@ -17,6 +17,7 @@ import io.pomelo.protocol.frame.RecordingConnection.Frame;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.SynchronizeGroupRequest;
+import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.ClusterMetadata;
@@ -340,7 +341,10 @@ class ControllerTest {
   private void restartFromCheckpoint() {
     MemoryCheckpointBuilder builder = new MemoryCheckpointBuilder();
     controller.captureCheckpoint(builder);
+    log.setLeader(controller, false);
     controller = new Controller(log, builder.publish(), INITIAL, clock);
+    electLeader();
+    reportAppliedVersion();
   }
 
   private UUID newOperationId() {
@@ -357,9 +361,33 @@ class ControllerTest {
   }
 
   private long changeTopic(FrameType type, Encodable body) {
-    return takeResponse(sendRequest(type, body))
-        .decodeBody(MetadataChangeResponse::decode)
-        .metadataVersion();
+    Request request = sendRequest(type, body);
+    reportAppliedVersion();
+    return takeResponse(request).decodeBody(MetadataChangeResponse::decode).metadataVersion();
+  }
+
+  /** Every group reports the newest version, on a connection of its own. */
+  private void reportAppliedVersion() {
+    long version = controller.getMetadata().getVersion();
+    for (int groupId = 0; groupId < 3; groupId++) {
+      GroupReport report =
+          new GroupReport(
+              groupId,
+              version,
+              List.of(),
+              List.of(),
+              MemoryUse.UNKNOWN_BUDGET,
+              FormatVersion.V4,
+              List.of(),
+              0,
+              0);
+      controller.dispatchRequest(
+          new RecordingConnection().newRequest(FrameType.SYNCHRONIZE_GROUP),
+          ControllerFixture.encodeValue(
+              new SynchronizeGroupRequest(
+                  new WatchMetadataRequest(CLUSTER_ID, version, 0), report)));
+    }
+    controller.poll();
   }
 
   private Request sendWatch(UUID clusterId, long knownVersion) {

@@ -55,7 +55,7 @@ class PendingOperationTest {
     assertThat(admin.createTopic(LOCAL_TOPIC, 1).listGroupIds()).containsExactly(0);
     admin.createTopic(TOPIC, 4);
     client.newConsumer(GROUP).topics(TOPIC, LOCAL_TOPIC).start(_ -> {}).close();
-    sendMessages();
+    sendMessages(TOPIC);
     ResetPlan plan = groups.planReset(GROUP, TOPIC, ResetTarget.toLatest());
     // A reset needs all groups at its start, so the crash must find some in the controller's queue.
     try (PomeloClient caller = PomeloClient.builder().servers(cluster.getServers()).build()) {
@@ -96,14 +96,19 @@ class PendingOperationTest {
 
   @Test
   void resetSkipsNothingOfARecreatedTopic() throws Exception {
-    admin.deleteTopic(TOPIC);
-    admin.createTopic(TOPIC, 4);
+    // Only a topic without a queue in the stopped group can be recreated while its reset waits.
+    sendMessages(LOCAL_TOPIC);
+    ResetPlan plan = groups.planReset(GROUP, LOCAL_TOPIC, ResetTarget.toLatest());
+    assertThat(catchThrowable(() -> groups.applyReset(plan))).hasMessageContaining("continues");
+    admin.deleteTopic(LOCAL_TOPIC);
+    admin.createTopic(LOCAL_TOPIC, 1);
+    assertThat(admin.listOperations()).anyMatch(operation -> operation.totalCount() == 1);
 
     finishReset();
 
-    sendMessages();
+    sendMessages(LOCAL_TOPIC);
     Set<String> keys = ConcurrentHashMap.newKeySet();
-    try (var _ = client.newConsumer(GROUP).topics(TOPIC).start(m -> keys.add(m.getKey()))) {
+    try (var _ = client.newConsumer(GROUP).topics(LOCAL_TOPIC).start(m -> keys.add(m.getKey()))) {
       awaitAssertion(() -> assertThat(keys).hasSize(MESSAGE_COUNT));
     }
   }
@@ -116,7 +121,7 @@ class PendingOperationTest {
     finishReset();
 
     awaitAssertion(() -> assertThat(admin.describeTopic(TOPIC).listGroupIds()).containsExactly(0));
-    sendMessages();
+    sendMessages(TOPIC);
     assertThat(groups.listSubscriptions(GROUP))
         .filteredOn(totals -> totals.topic().equals(TOPIC))
         .map(SubscriptionTotals::lag)
@@ -141,10 +146,10 @@ class PendingOperationTest {
     awaitAssertion(() -> assertThat(admin.listOperations()).isEmpty());
   }
 
-  private void sendMessages() {
+  private void sendMessages(String topic) {
     try (Producer producer = client.newProducer()) {
       IntStream.range(0, MESSAGE_COUNT)
-          .forEach(index -> producer.send(Message.builder(TOPIC).key("key-" + index).build()));
+          .forEach(index -> producer.send(Message.builder(topic).key("key-" + index).build()));
     }
   }
 

@@ -68,6 +68,7 @@ public final class MetadataCatalog implements Encodable {
   private final TopologyEditor topologyEditor;
   private final SequencedMap<UUID, Long> versionsByOperationId = new LinkedHashMap<>();
   private final ChangeHistory history = new ChangeHistory();
+  private final UnappliedDeletions deletions = new UnappliedDeletions();
   private final OperationCatalog operations = new OperationCatalog();
   private final NodeRegistry registry = new NodeRegistry();
   private ClusterMetadata metadata;
@@ -147,6 +148,10 @@ public final class MetadataCatalog implements Encodable {
 
   public ChangeHistory getHistory() {
     return history;
+  }
+
+  public UnappliedDeletions getDeletions() {
+    return deletions;
   }
 
   public OperationCatalog getOperations() {
@@ -529,7 +534,13 @@ public final class MetadataCatalog implements Encodable {
               .formatted(topic.name()));
     }
     placer.removeTopic(topic.topicId());
-    return metadata.deleteTopic(topic.name());
+    ClusterMetadata next = metadata.deleteTopic(topic.name());
+    deletions.addDeletion(
+        next.getVersion(),
+        topic.name(),
+        ShardCatalog.listOwnerGroupIds(metadata, topic.name()),
+        formatVersion);
+    return next;
   }
 
   private ClusterMetadata removeRanges(List<Integer> idPairs) {

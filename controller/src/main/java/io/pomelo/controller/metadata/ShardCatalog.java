@@ -24,6 +24,7 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Applies the changes to shards and moves, and holds the requests that the metadata does not show
@@ -121,6 +122,19 @@ public final class ShardCatalog {
     return metadata.getShards().moves().stream()
         .filter(
             move -> move.mappings().stream().anyMatch(mapping -> mapping.topicName().equals(name)))
+        .toList();
+  }
+
+  /**
+   * Returns the groups that have queues of topic {@code name}, or that a move may give some without
+   * the controller.
+   */
+  public static List<Integer> listOwnerGroupIds(ClusterMetadata metadata, String name) {
+    return Stream.concat(
+            Stream.ofNullable(metadata.findTopic(name))
+                .flatMap(topic -> topic.listGroupIds().stream()),
+            listMovesOfTopic(metadata, name).stream().map(ShardMove::targetGroupId))
+        .distinct()
         .toList();
   }
 

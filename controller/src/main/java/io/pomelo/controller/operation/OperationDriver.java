@@ -56,6 +56,7 @@ public final class OperationDriver {
   private final OperationScheduler scheduler;
   private final MetadataRecovery recovery;
   private final NodeMonitor monitor;
+  private final TopicChangeGate topicChanges;
   private boolean isStepInFlight;
   private long nextCheckNanos;
   private long nextRemovalNanos;
@@ -71,6 +72,7 @@ public final class OperationDriver {
     reassignments = new ReassignmentDriver(catalog, log, proposer, clock, reports);
     monitor = new NodeMonitor(catalog, log, proposer, clock);
     scheduler = new OperationScheduler(catalog, proposer, clock, reports);
+    topicChanges = new TopicChangeGate(catalog, proposer, clock, reports);
     nextCheckNanos = clock.getMonotonicNanos();
     nextRemovalNanos = nextCheckNanos;
   }
@@ -94,6 +96,10 @@ public final class OperationDriver {
     return reassignments;
   }
 
+  public TopicChangeGate getTopicChanges() {
+    return topicChanges;
+  }
+
   public NodeMonitor getMonitor() {
     return monitor;
   }
@@ -111,6 +117,7 @@ public final class OperationDriver {
   }
 
   public void poll() {
+    topicChanges.poll();
     long nowNanos = clock.getMonotonicNanos();
     if (isStepInFlight || nowNanos - nextCheckNanos < 0) {
       return;

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,6 +131,19 @@ public record AlterTopicRequest(
     if (minRetentionMs != null) {
       Wire.writeVarLong(target, minRetentionMs);
     }
+  }
+
+  /** Returns whether the request names a setting, and not only attributes. */
+  public boolean hasSettings() {
+    return Stream.of(
+            retentionMs,
+            transactionOrder,
+            retentionBytes,
+            backlogQuotaBytes,
+            backlogPolicy,
+            transactionTimeoutMs,
+            minRetentionMs)
+        .anyMatch(Objects::nonNull);
   }
 
   /** Returns {@code config} with this request's settings replaced. */

@@ -6,6 +6,8 @@ import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocalTopic;
 import io.pomelo.connector.cluster.MessageReader;
 import io.pomelo.connector.settings.TopicMessageTypes;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -74,15 +76,21 @@ public final class TopicAdminService {
     return gateway.storeAttributes(topic, changes).thenApply(_ -> RemotingResponse.EMPTY);
   }
 
-  /** Succeeds if the topic does not exist. */
+  /** Succeeds if the topic does not exist, and no group has yet to apply its deletion. */
   static CompletableFuture<RemotingResponse> deleteTopic(Gateway gateway, String topic) {
     return gateway
         .loadLatestMetadata()
         .thenCompose(
             metadata ->
-                metadata.findTopic(topic) == null
+                metadata.findTopic(topic) == null && !metadata.mayHaveDeletedTopic(topic)
                     ? CompletableFuture.allOf()
                     : new ClusterAdminClient(gateway.getCluster()).deleteTopicAsync(topic))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof PomeloException refusal
+                        && refusal.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND
+                    ? CompletableFuture.allOf()
+                    : CompletableFuture.failedFuture(failure))
         .thenApply(_ -> RemotingResponse.EMPTY);
   }
 

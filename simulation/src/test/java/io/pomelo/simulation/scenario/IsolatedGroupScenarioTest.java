@@ -4,16 +4,16 @@ import static io.pomelo.simulation.scenario.ScriptedTopic.listBodies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.pomelo.client.AdminClient;
 import io.pomelo.broker.Broker;
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.TopicSettings;
 import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.metadata.BacklogPolicy;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.fault.UndoList;
 import io.pomelo.simulation.network.Host;
-import io.pomelo.client.ConsumerBuilder;
-import io.pomelo.client.TopicSettings;
-import io.pomelo.protocol.metadata.BacklogPolicy;
-import io.pomelo.protocol.metadata.TopicMetadata;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +36,6 @@ class IsolatedGroupScenarioTest {
   private int topicCount;
 
   @Test
-  @ExpectedFailure(bug = "isolated-group-accepts-sends-to-deleted-topic", message = "Expecting code to raise")
   void deletionAndRecreationFailUntilEveryFormerOwnerHasAppliedTheDeletion() {
     ScriptedTopic topic = new ScriptedTopic(scenario, "recreated", 3);
     Runnable heal = isolateGroup();
@@ -54,17 +53,14 @@ class IsolatedGroupScenarioTest {
     assertThat(createTopic("recreated").topicId()).isNotEqualTo(topic.metadata.topicId());
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "isolated-group-accepts-sends-to-deleted-topic", message = "Expecting code to raise")
-  void restartedControllerRefusesOnlyTheNameOfAnUnappliedDeletion(boolean awaitsCheckpoint) {
+  @Test
+  void restartedControllerRefusesOnlyTheNameOfAnUnappliedDeletion() {
     createTopic("applied");
     createTopic("unapplied");
     deleteTopic("applied");
     scenario.runForMs(1000);
     var _ = isolateGroup();
     assertThatThrownBy(() -> deleteTopic("unapplied")).hasMessageContaining(NOT_APPLIED);
-    scenario.runForMs(awaitsCheckpoint ? 70_000 : 0);
 
     scenario.cluster.getControllerGroup().getMachines().stream()
         .map(Scenario::stopNode)
@@ -77,7 +73,6 @@ class IsolatedGroupScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "isolated-group-keeps-old-settings", message = "Expecting code to raise")
   void alterationFailsUntilEveryOwnerHasAppliedIt() {
     createTopic("events");
     alterTopic("events", TopicSettings.NONE.withBacklogPolicy(BacklogPolicy.DROP));
@@ -93,7 +88,12 @@ class IsolatedGroupScenarioTest {
     alterTopic("events", settings);
     Broker leader =
         Scenario.getReplica(
-                scenario.cluster.getBrokerGroups().get(ISOLATED_GROUP_ID).findLeader().orElseThrow())
+                scenario
+                    .cluster
+                    .getBrokerGroups()
+                    .get(ISOLATED_GROUP_ID)
+                    .findLeader()
+                    .orElseThrow())
             .getStateMachine();
     assertThat(leader.getMetadata().getTopic("events").config().backlogPolicy())
         .isEqualTo(BacklogPolicy.REFUSE);

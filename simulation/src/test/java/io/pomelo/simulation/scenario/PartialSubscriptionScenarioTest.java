@@ -418,9 +418,10 @@ class PartialSubscriptionScenarioTest extends PartialSubscriptionCases {
     long sizeBytes = getTable(0).sizeBytes();
     Runnable restart = stopNodes(1, 2);
 
-    scenario.awaitResult(admin.deleteTopicAsync(NAME));
-    int topicId = new ScriptedTopic(scenario, NAME, GROUP_COUNT).metadata.topicId();
+    assertThatThrownBy(() -> scenario.awaitResult(admin.deleteTopicAsync(NAME)))
+        .hasMessageContaining("is stored, but broker groups [1] have not applied it");
     restart.run();
+    int topicId = new ScriptedTopic(scenario, NAME, GROUP_COUNT).metadata.topicId();
     scenario.awaitRecovery();
     scenario.runForMs(3000);
 

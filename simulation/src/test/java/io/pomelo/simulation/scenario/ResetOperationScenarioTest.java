@@ -122,8 +122,12 @@ class ResetOperationScenarioTest {
   @Test
   void resetOfADeletedTopicFails() {
     BlockedReset reset = startBlockedReset(1);
-    scenario.awaitResult(admin.deleteTopicAsync(NAME));
+    CompletableFuture<Void> deletion = admin.deleteTopicAsync(NAME);
+    while (scenario.awaitResult(admin.describeClusterAsync()).findTopic(NAME) != null) {
+      scenario.runForMs(10);
+    }
     reset.restart().run();
+    scenario.awaitResult(deletion);
 
     assertThatThrownBy(() -> scenario.awaitResult(reset.result()))
         .hasMessageContaining("of its 6 items");
