@@ -8,7 +8,6 @@ import io.pomelo.broker.Broker;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.TopicSettings;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.simulation.cluster.Machine;
@@ -111,14 +110,12 @@ class IsolatedGroupScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "unreached-topic-gets-no-subscription", message = "but was: \\[]")
   void startSubscribesToATopicWhoseGroupTheConsumerCannotReach() {
     checkStartRetainsMessages(builder -> builder, /* isolatesGroup= */ false);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "isolated-group-ignores-subscription", message = "but was: \\[]")
   void isolatedGroupRetainsMessagesForASubscriptionThatAnotherGroupHasCreated(
       boolean startsAtLatest) {
     checkStartRetainsMessages(

@@ -15,6 +15,7 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +32,10 @@ import org.jspecify.annotations.Nullable;
  * heard of may need every retained message, so a <em>round</em> precedes each expiry.
  *
  * <p>A round asks the controller for the version of the subscription table. If it does not answer,
- * the round asks the other groups of the local topics for theirs, which suffices because a consumer
- * starts only in a group that has applied its subscription. A topic is therefore unconfirmed only
- * while both the controller and one of its groups are unreachable.
+ * the round asks all other groups for theirs. That suffices because a consumer starts only once a
+ * group has applied its subscriptions, but that group may have no queue of some of its topics. A
+ * topic is therefore unconfirmed only while both the controller and another group are unreachable.
+ * Before the table is enabled, only a topic's own groups can create its subscriptions.
  */
 public final class SubscriptionHorizon {
   private static final long ROUND_INTERVAL_MS = 1000;
@@ -107,7 +109,7 @@ public final class SubscriptionHorizon {
     }
     long maxMs = 0;
     for (var entry : unconfirmedSinceMsByGroupId.entrySet()) {
-      if (topic.listGroupIds().contains(entry.getKey())) {
+      if (getTable().isEnabled() || topic.listGroupIds().contains(entry.getKey())) {
         maxMs = Math.max(maxMs, Math.max(1, nowMs - entry.getValue()));
       }
     }
@@ -121,7 +123,7 @@ public final class SubscriptionHorizon {
         && getTable().importingGroupIds().stream().noneMatch(listOtherGroupIds()::contains);
   }
 
-  /** Returns whether a local topic has queues in another group. */
+  /** Returns whether another group can create a subscription to a local topic. */
   boolean hasOtherGroups() {
     return !listOtherGroupIds().isEmpty();
   }
@@ -173,11 +175,14 @@ public final class SubscriptionHorizon {
             issues.add(
                 new HealthIssue(
                     HealthCause.SUBSCRIPTIONS_NOT_COPIED,
-                    "The leader of broker group %d%s has not answered for %d s, so the topics shared with it do not expire"
+                    "The leader of broker group %d%s has not answered for %d s, so %s do not expire"
                         .formatted(
                             groupId,
                             getTable().isEnabled() ? ", and that of the controller," : "",
-                            ageMs / 1000)));
+                            ageMs / 1000,
+                            getTable().isEnabled()
+                                ? "this group's topics"
+                                : "the topics shared with it")));
           }
         });
   }
@@ -221,6 +226,9 @@ public final class SubscriptionHorizon {
           .map(TopicMetadata::listGroupIds)
           .filter(groupIds -> groupIds.contains(context.groupId()))
           .forEach(otherGroupIds::addAll);
+      if (metadata.getSubscriptions().isEnabled() && !otherGroupIds.isEmpty()) {
+        metadata.getGroups().forEach(group -> otherGroupIds.add(group.groupId()));
+      }
       otherGroupIds.remove(context.groupId());
     }
     return otherGroupIds;
@@ -291,8 +299,10 @@ public final class SubscriptionHorizon {
     }
 
     private boolean isTopicConfirmed(TopicMetadata topic) {
+      Collection<Integer> groupIds =
+          getTable().isEnabled() ? listOtherGroupIds() : topic.listGroupIds();
       return isComplete(topic)
-          && topic.listGroupIds().stream()
+          && groupIds.stream()
               .allMatch(groupId -> groupId == context.groupId() || isConfirmed(groupId));
     }
 

@@ -76,10 +76,10 @@ public final class SubscriptionService {
             .map(topic -> new SubscriptionId(join.consumerGroup(), topic.topicId()))
             .anyMatch(gate::isMissing);
     if (isTableEnabled()) {
+      StartPolicy otherStart = startsAtLatest ? StartPolicy.LATEST : StartPolicy.EARLIEST;
       List<Item> otherItems =
           timedJoin.otherTopics().stream()
-              .filter(_ -> startsAtLatest)
-              .map(topic -> createItem(join.consumerGroup(), topic, StartPolicy.LATEST, 0))
+              .map(topic -> createItem(join.consumerGroup(), topic, otherStart, 0))
               .filter(gate::isMissingFromTable)
               .toList();
       if (isCreation || !otherItems.isEmpty()) {

@@ -220,9 +220,9 @@ public final class GroupMember implements MessageSource, NodeListener {
             .toList();
     if (startPosition == StartPosition.EARLIEST || retryTopics.isEmpty()) {
       List<SubscribedTopic> otherTopics =
-          startPosition == StartPosition.LATEST && !context.startTime().hasReturned()
-              ? sourceSet.listTopicsOutside(queues.getGroupId())
-              : List.of();
+          context.startTime().hasReturned()
+              ? List.of()
+              : sourceSet.listTopicsOutside(queues.getGroupId());
       sendLeaseRequest(
           FrameType.JOIN_GROUP,
           new TimedJoinRequest(
