@@ -13,6 +13,7 @@ import io.pomelo.broker.shard.SourceQueues;
 import io.pomelo.broker.timer.TimerMoves;
 import io.pomelo.broker.transaction.HeldMessages.State;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
@@ -108,15 +109,19 @@ public final class TransactionMoves implements MoveParticipant {
         .streamTransactions()
         .filter(
             transaction ->
-                streamMessages(transaction)
+                streamNeededMessages(transaction)
                         .mapToObj(message -> isMoving(shard, message))
                         .distinct()
                         .count()
                     > 1)
         .mapToObj(
             transaction ->
-                "an open transaction of producer group '%s' has messages inside and outside the shard; see 'pomelo transaction list'"
-                    .formatted(transactions.getProducerGroup(transaction)))
+                "an open transaction of producer group '%s' has %s; see 'pomelo transaction list'"
+                    .formatted(
+                        transactions.getProducerGroup(transaction),
+                        streamNeededMessages(transaction).allMatch(this::hasQueue)
+                            ? "messages inside and outside the shard"
+                            : "a message in a deleted topic, and must be decided first"))
         .findFirst()
         .orElse(null);
   }
@@ -145,7 +150,7 @@ public final class TransactionMoves implements MoveParticipant {
     return new HeldState.Transaction(
         transactions.getProducerGroup(transaction),
         transactions.getPreparedAtMs(transaction),
-        streamMessages(transaction)
+        streamNeededMessages(transaction)
             .mapToObj(
                 message ->
                     new HeldState.HalfMessage(
@@ -166,18 +171,7 @@ public final class TransactionMoves implements MoveParticipant {
     int[] departed =
         transactions
             .streamTransactions()
-            .filter(
-                transaction ->
-                    streamMessages(transaction)
-                        .allMatch(
-                            message ->
-                                queues
-                                        .getResolver()
-                                        .resolveQueue(
-                                            messages.getQueueId(message),
-                                            messages.getPosition(message),
-                                            messages.getKeyHash(message))
-                                    == QueueTable.NO_QUEUE))
+            .filter(transaction -> streamMessages(transaction).noneMatch(this::hasQueue))
             .toArray();
     Arrays.stream(departed).forEach(host::dropTransaction);
     memory.recountTopics();
@@ -309,6 +303,16 @@ public final class TransactionMoves implements MoveParticipant {
     return context.recordIds().toId(messages.getPosition(message));
   }
 
+  private boolean hasQueue(int message) {
+    return queues
+            .getResolver()
+            .resolveQueue(
+                messages.getQueueId(message),
+                messages.getPosition(message),
+                messages.getKeyHash(message))
+        != QueueTable.NO_QUEUE;
+  }
+
   private boolean isMoving(SourceQueues shard, int message) {
     return shard.containsRecord(
         messages.getQueueId(message), messages.getPosition(message), messages.getKeyHash(message));
@@ -326,12 +330,23 @@ public final class TransactionMoves implements MoveParticipant {
         messages::getNextInTransaction);
   }
 
-  /** Returns the transactions whose messages are all in {@code shard}. */
+  /**
+   * From format version 5, omits the messages of deleted topics, except the first, whose id is the
+   * transaction's.
+   */
+  private IntStream streamNeededMessages(int transaction) {
+    int first = transactions.getFirstMessage(transaction);
+    boolean omitsDeleted = context.log().getFormatVersion() >= FormatVersion.V5;
+    return streamMessages(transaction)
+        .filter(message -> !omitsDeleted || message == first || hasQueue(message));
+  }
+
+  /** Returns the transactions whose needed messages are all in {@code shard}. */
   private IntStream streamTransactions(SourceQueues shard) {
     return transactions
         .streamTransactions()
         .filter(
             transaction ->
-                streamMessages(transaction).allMatch(message -> isMoving(shard, message)));
+                streamNeededMessages(transaction).allMatch(message -> isMoving(shard, message)));
   }
 }

@@ -25,7 +25,6 @@ class DeletedTopicMoveTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "deleted-topic-blocks-move", message = "wait cause")
   void transactionMovesWithoutItsLaterMessage(boolean commits) {
     GlobalRecordId transactionId = prepareAndBeginMove(/* deletesFirstMessage= */ false);
 
@@ -40,7 +39,7 @@ class DeletedTopicMoveTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "deleted-topic-blocks-move", message = "wait cause")
+  @ExpectedFailure(bug = "deleted-topic-blocks-move", message = "a message in a deleted topic")
   void transactionMovesWithoutItsFirstMessage() {
     GlobalRecordId transactionId = prepareAndBeginMove(/* deletesFirstMessage= */ true);
 
