@@ -26,14 +26,32 @@ None but the first was built, so there are no numbers.
 |---|---|
 | A failover of the group, a full disk, a quota, the caller's death | The command fails and is repeated. Consumers get duplicates |
 | A failover, split or move in the cluster | The producer handles it |
-| A timer that fires in the group meanwhile | The queues are read again after the timers. It can arrive twice |
+| A timer that fires in the group meanwhile | The queues are read again after the timers, and its id is sent once |
 | A reset | The backlog starts at the group's watermarks |
 | A deleted topic | It cannot be told from one that the backup lacks, so it is created, and reported |
 | A group of another cluster, or one that still belongs to it | Refused |
-| Nodes of 0.3.0 | They lack the request, and must be upgraded first |
+| Nodes of 0.4.0 | They lack the id ranges, and must be upgraded first |
 | Stock clients | Their properties are copied. Their recall handles name the old group, and fail |
 
 `GroupAdoptionTest` covers a promotion with a backlog, both decisions, waiting messages, fired, pending and cancelled timers, a missing topic, and the refusals other than another cluster's.
+
+## What the cluster has
+
+Both commands once guessed this: an adoption sent everything, and a rejoin compared one position that a leader reported. **Invariant:** they transfer exactly the records and outcomes that the cluster lacks,
+by original id, and list the exceptions. `ClusterRecords` decides it.
+
+| Source of the answer | Result |
+|---|---|
+| The epochs of the record ids in both copies | Chosen. They are checkpointed, so they survive a rebuild, and they differ from the point of any failover, promotion or restore |
+| The epochs alone | A new leader's first entries precede its epoch, so the previous epoch covers about 100 ids too many for each election, and the first lost record would count as present. A term boundary of any replica, or the plan's shared prefix, closes that gap. Otherwise the last 4 KiB are searched by id |
+| A search by id for every record | It takes round trips, and misses an expired message or a purged timer, which would then be sent again. Used only in that gap, and for records that moved to a group which the cluster has given up, since their source may have handed them over |
+| The exact end of each epoch in the checkpoint | Not built. It needs a format version, and would not cover a failover that precedes the upgrade |
+
+A topic or subscription is deleted, and not unshipped, if the fenced group had it before the first metadata update of its unshipped log.
+
+Costs, not measured: a rejoin reads the whole prefix of each moved queue, and a promoted group's whole log. It also sends consumed messages again. An adoption searches the cluster for each moved record that it may have.
+
+Not covered: a repeated command sends plain messages again. An adoption starts at the backlog, so it omits what all consumer groups had consumed. Stock clients' recalls of attempts are not repeated.
 
 ## Wrong guesses
 

@@ -54,7 +54,7 @@ What a promise depends on, the epoch and its voters, is in each group's log and 
 | A split, a reset, a dead-letter move | Log commands, so they continue after a switchover. After a failover, as after a restore | The checked workload; none for a reset |
 | An open transaction, a pending timer | Checked back and cancelled in the other region | `SwitchoverScenarioTest` |
 | The same after a failover | `rejoin` repeats the old region's decisions and cancellations from its log, and lists those that do not hold | `StandbyCommandTest` |
-| A topic's deletion after a failover | `rejoin` creates the topic again and says so, as an adoption does | `GroupAdoptionTest` |
+| A topic's deletion after a failover | It stays deleted, and `rejoin` lists its unshipped messages | `RejoinOutcomeTest` |
 | An added group | Health names it, a switchover is refused, and no shard moves to it, until it has standby nodes. A failover abandons it, and `rejoin` delivers its whole backlog | `StandbyCommandTest` |
 | A removed group | The controller drops its standby nodes from the plan | `SwitchoverScenarioTest` |
 | A node replacement, five replicas, an erased standby node | A switchover waits for a replacement. The plan follows the topology. Standby nodes are not replaced automatically | `StandbyReplacementScenarioTest`, but not the wait |

@@ -40,6 +40,7 @@ class CodecPropertyTest {
           "DescribeHandoverResponse",
           "DescribeQueuesRequest",
           "DescribeQueuesResponse",
+          "ExcludedGroupDescription",
           "FetchRequest",
           "FindMessagesRequest",
           "GetMetadataRequest",

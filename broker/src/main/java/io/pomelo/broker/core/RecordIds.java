@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.inspection.RecordIdRanges;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.storage.checkpoint.Checkpoint;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Translates between log positions and the record ids that clients see in their place, in message
@@ -101,6 +103,15 @@ public final class RecordIds implements BrokerComponent {
     return position < (epoch + 1 < firstIds.length ? firstPositions[epoch + 1] : pendingPosition)
         ? position
         : NO_POSITION;
+  }
+
+  /** Returns the ids of the applied log. */
+  public RecordIdRanges describeRanges() {
+    return new RecordIdRanges(
+        IntStream.range(0, firstIds.length)
+            .mapToObj(epoch -> new RecordIdRanges.Epoch(firstPositions[epoch], firstIds[epoch]))
+            .toList(),
+        log.getAppliedPosition());
   }
 
   /**

@@ -19,21 +19,26 @@ import io.pomelo.protocol.inspection.CountTimersRequest;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.FoundMessage;
+import io.pomelo.protocol.inspection.GroupContents.QueuePrefix;
 import io.pomelo.protocol.inspection.LocateMessageRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.inspection.TimerCount;
+import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.storage.compaction.ScanStatus;
+import io.pomelo.storage.index.IndexPart;
+import io.pomelo.storage.index.QueueLayout;
 import io.pomelo.storage.schedule.TimerQuery;
 import io.pomelo.storage.schedule.TimerRangeCount;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 
-/** Serves FIND_MESSAGES, LOCATE_MESSAGE and COUNT_TIMERS on the leader. */
+/** Serves FIND_MESSAGES, LOCATE_MESSAGE, COUNT_TIMERS and DESCRIBE_EXCLUDED_GROUP on the leader. */
 public final class InspectionService implements BrokerComponent {
   /** Bounds the memory of searches, and their share of the replica thread and the cold readers. */
   static final int MAX_ACTIVE_REQUESTS = 16;
@@ -75,6 +80,36 @@ public final class InspectionService implements BrokerComponent {
         FrameType.LOCATE_MESSAGE, LocateMessageRequest::decode, this::handleLocate);
     dispatcher.registerLeaderHandler(
         FrameType.COUNT_TIMERS, CountTimersRequest::decode, this::handleCount);
+    dispatcher.registerLeaderHandler(
+        FrameType.DESCRIBE_EXCLUDED_GROUP,
+        ByteBuf::readBoolean,
+        (request, excludes) ->
+            request.sendResponse(queues.getExclusion().describeGroup(excludes, listPrefixes())));
+  }
+
+  private List<QueuePrefix> listPrefixes() {
+    List<QueuePrefix> prefixes = new ArrayList<>();
+    for (QueueMetadata queue :
+        queues
+            .getMetadata()
+            .streamTopics()
+            .flatMap(topic -> topic.listQueues(context.groupId()).stream())
+            .toList()) {
+      QueueLayout layout = queues.getIndexStore().getLayout(queue.queueId());
+      IndexPart.Remote remote = layout.findRemotePart();
+      long remoteEndOffset = remote == null ? 0 : remote.endOffset();
+      long endOffset =
+          Math.max(remoteEndOffset, layout.prefix() == null ? 0 : layout.prefix().endOffset());
+      if (endOffset > 0) {
+        prefixes.add(
+            new QueuePrefix(
+                queue.queueId(),
+                endOffset,
+                remoteEndOffset,
+                remote == null ? -1 : remote.source().groupId()));
+      }
+    }
+    return prefixes;
   }
 
   private void admitRequest() {
@@ -112,6 +147,10 @@ public final class InspectionService implements BrokerComponent {
         transactions.scanHeldMessages(
             Math.max(find.cursor().major(), transactions.findFirstRow(filter.position())));
     while (!page.isFull() && scan.nextMessage()) {
+      if (find.omitsCancelledTimers()
+          && timers.getMoves().isCancelledWhileHeld(scan.getPosition())) {
+        continue;
+      }
       if (find.matchesReference(scan.getPosition(), scan.getKeyHash(), scan.getSize())
           && filter.matchesTopic(queues.findTopic(scan.getQueueId(), scan.getPosition()))) {
         page.addCandidate(

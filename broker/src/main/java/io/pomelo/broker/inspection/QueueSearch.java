@@ -98,7 +98,12 @@ final class QueueSearch {
   void start(LogTimeSearch timeSearch, RecordReader recordReader) {
     Runnable next = () -> searchTimes(timeSearch);
     prefixStartOffset = prefixEndOffset;
-    if (Math.max(find.cursor().major(), queues.getIndexStore().getStartOffset(find.queueId()))
+    if (find.cursor().major() == 0 && find.cursor().minor() > 0) {
+      // Such a cursor skips the prefix, and what became visible below a log position.
+      visibleStart = Math.max(visibleStart, find.cursor().minor());
+      next.run();
+    } else if (Math.max(
+            find.cursor().major(), queues.getIndexStore().getStartOffset(find.queueId()))
         >= prefixEndOffset) {
       next.run();
     } else if (find.filter().position() == MessageFilter.ANY) {

@@ -1,6 +1,5 @@
 package io.pomelo.broker.queue;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
@@ -11,6 +10,7 @@ import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.ExcludedGroupDescription;
+import io.pomelo.protocol.inspection.GroupContents;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.node.HealthCause;
@@ -35,9 +35,14 @@ public final class GroupExclusion implements BrokerComponent {
           FrameType.DESCRIBE_EXCLUDED_GROUP,
           FrameType.LIST_SUBSCRIPTIONS,
           FrameType.DESCRIBE_QUEUES,
-          FrameType.FIND_MESSAGES);
+          FrameType.FIND_MESSAGES,
+          // The history of a moved queue may be in another excluded group.
+          FrameType.READ_HISTORY_INDEX,
+          FrameType.READ_HISTORY_MESSAGES,
+          FrameType.FIND_HISTORY_OFFSET);
 
   private final BrokerContext context;
+  private final Supplier<ClusterMetadata> metadataSupplier;
   private boolean isCommitted;
 
   /** Precedes the commit on the leader, and is the only state below format version 3. */
@@ -45,13 +50,8 @@ public final class GroupExclusion implements BrokerComponent {
 
   GroupExclusion(BrokerContext context, Checkpoint checkpoint, Supplier<ClusterMetadata> metadata) {
     this.context = context;
+    metadataSupplier = metadata;
     isCommitted = checkpoint.getSection(SECTION) != null;
-    context
-        .dispatcher()
-        .registerLeaderHandler(
-            FrameType.DESCRIBE_EXCLUDED_GROUP,
-            ByteBuf::readBoolean,
-            (request, excludes) -> request.sendResponse(describeGroup(metadata.get(), excludes)));
   }
 
   /** Returns whether an excluded group answers {@code type}. */
@@ -59,7 +59,10 @@ public final class GroupExclusion implements BrokerComponent {
     return ADOPTION_READS.contains(type);
   }
 
-  private ExcludedGroupDescription describeGroup(ClusterMetadata metadata, boolean excludes) {
+  /** Answers DESCRIBE_EXCLUDED_GROUP, which a group of the cluster does too. */
+  public ExcludedGroupDescription describeGroup(
+      boolean excludes, List<GroupContents.QueuePrefix> prefixes) {
+    ClusterMetadata metadata = metadataSupplier.get();
     int groupId = context.groupId();
     GroupMetadata group = metadata.getTopology().findGroup(groupId);
     if (group == null) {
@@ -72,7 +75,12 @@ public final class GroupExclusion implements BrokerComponent {
         metadata.getClusterId(),
         group,
         isCommitted,
-        metadata.streamTopics().filter(topic -> !topic.listRanges(groupId).isEmpty()).toList());
+        metadata.streamTopics().filter(topic -> !topic.listRanges(groupId).isEmpty()).toList(),
+        new GroupContents(
+            context.recordIds().describeRanges(),
+            metadata.getVersion(),
+            metadata.getSubscriptions(),
+            prefixes));
   }
 
   public boolean isExcluded() {

@@ -6,9 +6,12 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of the commands that deliver the data of a group outside the cluster, as a mixin. */
@@ -41,7 +44,8 @@ final class AdoptionOptions {
   @Option(
       names = "--timer-handles",
       paramLabel = "FILE",
-      description = "Gets a line with each timer's old and new handle. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Gets a line with each timer's old and new handle. A repeated run skips those timers. Default: ${DEFAULT-VALUE}.")
   private Path handleFile = Path.of("adopted-timers.tsv");
 
   boolean isDryRun() {
@@ -54,12 +58,30 @@ final class AdoptionOptions {
 
   /** Appends to the handle file, because the timers of an interrupted run exist too. */
   <T> T runAdoption(Adoption<T> adoption) throws IOException {
+    Map<String, String> earlierHandles = new HashMap<>();
+    if (Files.isRegularFile(handleFile)) {
+      for (String line : Files.readAllLines(handleFile)) {
+        String[] columns = line.split("\t", 2);
+        earlierHandles.put(columns[0], columns[columns.length - 1]);
+      }
+    }
     try (Writer handles =
         Files.newBufferedWriter(handleFile, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       return adoption.adoptData(
           committedIds,
           rolledBackIds,
-          (oldHandle, newHandle) -> handles.write(oldHandle + "\t" + newHandle + "\n"));
+          new GroupAdoption.HandleListener() {
+            @Override
+            public void onHandleReplaced(String oldHandle, String newHandle) throws IOException {
+              handles.write(oldHandle + "\t" + newHandle + "\n");
+              handles.flush();
+            }
+
+            @Override
+            public @Nullable String findNewHandle(String oldHandle) {
+              return earlierHandles.get(oldHandle);
+            }
+          });
     }
   }
 }

@@ -8,11 +8,14 @@ import io.pomelo.server.admin.CredentialReplay;
 import io.pomelo.server.admin.RegionRejoin;
 import io.pomelo.server.admin.StandbyAdmin;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "rejoin",
@@ -21,6 +24,14 @@ import picocli.CommandLine.Mixin;
       "Lists the keys whose order that affects, and the decisions in which the regions differ."
     })
 final class StandbyRejoinCommand implements Callable<Integer> {
+  @Option(
+      names = "--abandon-groups",
+      paramLabel = "GROUP_ID",
+      split = ",",
+      description =
+          "Give up what these groups of the old primary have not shipped, because their disks are lost.")
+  private Set<Integer> abandonedGroupIds = new HashSet<>();
+
   @Mixin private final ClusterSelector cluster = new ClusterSelector();
   @Mixin private final AdoptionOptions adoption = new AdoptionOptions();
   @Mixin private final OutputOption output = new OutputOption();
@@ -35,7 +46,7 @@ final class StandbyRejoinCommand implements Callable<Integer> {
             .map(NodeDescriptor::clientAddress)
             .toList();
     try (PomeloClient client = cluster.openClient(primaryServers);
-        RegionRejoin rejoin = RegionRejoin.prepareRejoin(standby, client)) {
+        RegionRejoin rejoin = RegionRejoin.prepareRejoin(standby, client, abandonedGroupIds)) {
       if (adoption.isDryRun()) {
         output.printRows("transactions", rejoin.listTransactions());
         return ExitCode.OK;

@@ -7,6 +7,7 @@ import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The response to DESCRIBE_EXCLUDED_GROUP. Its request is a boolean: whether the group is to
@@ -14,9 +15,14 @@ import java.util.UUID;
  *
  * @param isExcluded whether the exclusion is committed
  * @param topics those with queues in the group, as the group knows them
+ * @param contents null from a node of release 0.4.0
  */
 public record ExcludedGroupDescription(
-    UUID clusterId, GroupMetadata group, boolean isExcluded, List<TopicMetadata> topics)
+    UUID clusterId,
+    GroupMetadata group,
+    boolean isExcluded,
+    List<TopicMetadata> topics,
+    @Nullable GroupContents contents)
     implements Encodable {
   public static ExcludedGroupDescription decode(ByteBuf source) {
     return new ExcludedGroupDescription(
@@ -24,7 +30,8 @@ public record ExcludedGroupDescription(
         GroupMetadata.decode(source),
         source.readBoolean(),
         Wire.readList(
-            source, item -> TopicMetadata.decode(item).withMinRetentionMs(Wire.readVarLong(item))));
+            source, item -> TopicMetadata.decode(item).withMinRetentionMs(Wire.readVarLong(item))),
+        source.isReadable() ? GroupContents.decode(source) : null);
   }
 
   public int getGroupId() {
@@ -42,5 +49,8 @@ public record ExcludedGroupDescription(
           topic.encode(item);
           Wire.writeVarLong(item, topic.config().minRetentionMs());
         });
+    if (contents != null) {
+      contents.encode(target);
+    }
   }
 }

@@ -7,6 +7,8 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.SubscriptionMetadata;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.server.config.HostPort;
@@ -15,6 +17,7 @@ import io.pomelo.server.support.Retries;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -24,7 +27,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Creates the topics and subscriptions of an adopted group that the cluster lacks. */
+/** Creates the topics and subscriptions of an adopted group that the cluster has never had. */
 final class AdoptedTopics {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -33,10 +36,25 @@ final class AdoptedTopics {
 
   private record Subscription(TopicMetadata topic, String consumerGroup) {}
 
-  private AdoptedTopics() {}
+  private final List<String> createdNames = new ArrayList<>();
+  private final Set<Integer> deletedTopicIds = new HashSet<>();
+  private final long sharedVersion;
 
-  /** Returns the names of the created topics. */
-  static List<String> createMissing(ExcludedGroup group, AdminClient admin, NodeConnector connector)
+  /** The cluster has had the group's metadata up to {@code sharedVersion}, which may be -1. */
+  AdoptedTopics(long sharedVersion) {
+    this.sharedVersion = sharedVersion;
+  }
+
+  List<String> listCreatedNames() {
+    return createdNames;
+  }
+
+  /** Returns whether the cluster has deleted {@code topic}; it may have another with the name. */
+  boolean isDeleted(TopicMetadata topic) {
+    return deletedTopicIds.contains(topic.topicId());
+  }
+
+  void createMissing(ExcludedGroup group, AdminClient admin, NodeConnector connector)
       throws IOException {
     ClusterMetadata metadata = admin.describeCluster();
     ClusterView view =
@@ -53,9 +71,14 @@ final class AdoptedTopics {
                     SubscriptionTotals::topic,
                     Collectors.mapping(SubscriptionTotals::consumerGroup, Collectors.toSet())));
     List<Subscription> missingSubscriptions = new ArrayList<>();
-    List<String> createdNames = new ArrayList<>();
     for (TopicMetadata original : group.listTopics()) {
       TopicMetadata topic = metadata.findTopic(original.name());
+      if ((topic == null || topic.topicId() != original.topicId())
+          && metadata.mayHaveDeletedTopic(original.name())
+          && isShared(original)) {
+        deletedTopicIds.add(original.topicId());
+        continue;
+      }
       if (topic == null) {
         topic =
             admin.createTopic(
@@ -63,13 +86,23 @@ final class AdoptedTopics {
         createdNames.add(topic.name());
       }
       for (String consumerGroup : groupsByTopicId.getOrDefault(original.topicId(), Set.of())) {
-        if (!existingGroupsByTopic.getOrDefault(topic.name(), Set.of()).contains(consumerGroup)) {
+        SubscriptionMetadata subscription =
+            group.getContents().subscriptions().findSubscription(consumerGroup, original.topicId());
+        if (!existingGroupsByTopic.getOrDefault(topic.name(), Set.of()).contains(consumerGroup)
+            && (subscription == null || subscription.createdVersion() > sharedVersion)) {
           missingSubscriptions.add(new Subscription(topic, consumerGroup));
         }
       }
     }
     createSubscriptions(view, missingSubscriptions);
-    return createdNames;
+  }
+
+  /** Each of these versions is at least that of the topic's creation. */
+  private boolean isShared(TopicMetadata topic) {
+    return topic.queueRanges().stream()
+            .mapToLong(QueueRange::openedVersion)
+            .reduce(topic.version(), Math::min)
+        <= sharedVersion;
   }
 
   private static TopicSettings toSettings(TopicConfig config) {

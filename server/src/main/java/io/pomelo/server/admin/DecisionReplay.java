@@ -9,12 +9,13 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.region.UnshippedDecisions;
-import io.pomelo.protocol.timer.CancelTimersRequest;
-import io.pomelo.protocol.transaction.DecideTransactionsRequest;
+import io.pomelo.protocol.region.UnshippedDecisions.Decision;
+import io.pomelo.protocol.region.UnshippedDecisions.Kind;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /**
  * Repeats in the new primary what a fenced group decided about transactions and timers that both
@@ -31,83 +33,116 @@ import java.util.concurrent.CompletionException;
 final class DecisionReplay {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final int MAX_PENDING_DECISIONS = 4096;
+
+  /**
+   * What the unshipped entries of one log have told.
+   *
+   * @param isComplete false if the log no longer has all of them
+   * @param metadataVersion the base version of their first metadata update, or -1
+   */
+  record LogSummary(boolean isComplete, long metadataVersion) {}
+
   private record PendingDecision(String id, String decision, CompletableFuture<String> outcome) {}
 
   private final UUID clusterId;
   private final AdminClient admin;
-  private final Producer producer;
+  private final ClusterRecords records;
+  private final Map<MessageId, Kind> decisionsById = new LinkedHashMap<>();
+  private final Set<StoredMessage> cancelledTimers = new LinkedHashSet<>();
+
+  /** A later decision of the timer's transaction shows that it was open at the cancellation. */
+  private final Map<MessageId, StoredMessage> lateCancellationsById = new HashMap<>();
+
   private final Map<String, String> producerGroupsByOpenId = new HashMap<>();
   private final List<PendingDecision> pendingDecisions = new ArrayList<>();
   private final Set<RegionRejoin.Conflict> conflicts = new LinkedHashSet<>();
 
-  DecisionReplay(UUID clusterId, AdminClient admin, Producer producer) {
+  DecisionReplay(UUID clusterId, AdminClient admin, ClusterRecords records) {
     this.clusterId = clusterId;
     this.admin = admin;
-    this.producer = producer;
+    this.records = records;
     admin
         .listTransactions()
         .forEach(open -> producerGroupsByOpenId.put(open.transactionId(), open.producerGroup()));
   }
 
-  List<RegionRejoin.Conflict> listConflicts() {
-    return List.copyOf(conflicts);
-  }
-
-  /** Returns false if the group's log no longer has all entries after {@code forkPosition}. */
-  boolean replayGroup(NodeClient leader, int groupId, long forkPosition) throws IOException {
+  /** Reads what a group's log has after {@code fork}, and changes nothing. */
+  LogSummary readLog(NodeClient leader, int groupId, LogFork fork) throws IOException {
     boolean isComplete = true;
+    long metadataVersion = -1;
     try (NodeSession session = leader.openSession(REQUEST_TIMEOUT)) {
-      for (long position = forkPosition; position >= 0; ) {
+      for (long position = fork.entryPosition(); position >= 0; ) {
         long requestedPosition = position;
         UnshippedDecisions page =
             UnshippedDecisions.decode(
                 session.sendRequest(
                     FrameType.READ_UNSHIPPED_DECISIONS,
-                    target -> target.writeLong(forkPosition).writeLong(requestedPosition)));
-        isComplete &= page.firstPosition() == requestedPosition;
-        page.decisions().forEach(command -> startDecisions(groupId, command));
-        page.cancellations().forEach(command -> startCancellations(groupId, command));
-        awaitOutcomes();
+                    target ->
+                        target
+                            .writeLong(fork.sharedEndPosition())
+                            .writeLong(requestedPosition)
+                            .writeInt(groupId)));
+        isComplete &= page.firstPosition() <= Math.max(requestedPosition, fork.sharedEndPosition());
+        metadataVersion = metadataVersion < 0 ? page.metadataVersion() : metadataVersion;
+        page.decisions().forEach(this::addDecision);
         position = page.nextPosition();
       }
     }
-    return isComplete;
+    return new LogSummary(isComplete, metadataVersion);
   }
 
-  private void startDecisions(int groupId, DecideTransactionsRequest command) {
-    for (DecideTransactionsRequest.Decision decision : command.decisions()) {
-      String id = new MessageId(clusterId, groupId, decision.position()).toString();
-      String producerGroup = producerGroupsByOpenId.get(id);
-      // The log also has the decisions that were refused for a lack of permission.
-      if (producerGroup == null || command.producerGroups().matchesName(producerGroup)) {
-        pendingDecisions.add(
-            new PendingDecision(
-                id,
-                decision.commit() ? "commit" : "rollback",
-                (decision.commit()
-                        ? admin.commitTransactionAsync(id)
-                        : admin.rollbackTransactionAsync(id))
-                    .thenApply(_ -> "")));
+  private void addDecision(Decision decision) {
+    MessageId id = new MessageId(clusterId, decision.id());
+    // A record that the cluster lacks is sent in its final state.
+    if (!records.mayHaveRecord(id)) {
+      return;
+    }
+    StoredMessage timer = new StoredMessage(id, decision.deliverAtMs());
+    String producerGroup = producerGroupsByOpenId.get(id.toString());
+    if (decision.kind() == Kind.CANCEL) {
+      cancelledTimers.add(timer);
+    } else if (decision.kind() == Kind.LATE_CANCEL) {
+      lateCancellationsById.put(id, timer);
+    } else if (producerGroup == null || decision.producerGroups().matchesName(producerGroup)) {
+      // The log also has the decisions that were refused, for a lack of permission or as conflicts.
+      if (decisionsById.putIfAbsent(id, decision.kind()) == null) {
+        Stream.ofNullable(lateCancellationsById.remove(id)).forEach(cancelledTimers::add);
       }
     }
   }
 
-  private void startCancellations(int groupId, CancelTimersRequest command) {
-    for (CancelTimersRequest.Timer timer : command.timers()) {
-      String handle =
-          new StoredMessage(
-                  new MessageId(clusterId, groupId, timer.position()), timer.deliverAtMs())
-              .getTimerHandle()
-              .orElse(null);
+  /** The cancellations come first, because a commit makes an overdue timer fire. */
+  List<RegionRejoin.Conflict> replayDecisions(Producer producer) throws IOException {
+    for (StoredMessage timer : cancelledTimers) {
+      String handle = timer.getTimerHandle().orElse(null);
       if (handle != null) {
-        pendingDecisions.add(
-            new PendingDecision(
-                handle,
-                "cancel",
-                producer
-                    .cancelTimerAsync(handle)
-                    .thenApply(result -> result == CancelResult.CANCELLED ? "" : "fired")));
+        addPending(
+            handle,
+            "cancel",
+            producer
+                .cancelTimerAsync(handle)
+                .thenApply(result -> result == CancelResult.CANCELLED ? "" : "fired"));
       }
+    }
+    awaitOutcomes();
+    for (Map.Entry<MessageId, Kind> decision : decisionsById.entrySet()) {
+      String id = decision.getKey().toString();
+      if (decision.getValue() == Kind.COMMIT) {
+        addPending(id, "commit", admin.commitTransactionAsync(id).thenApply(_ -> ""));
+      } else {
+        addPending(id, "rollback", admin.rollbackTransactionAsync(id).thenApply(_ -> ""));
+      }
+    }
+    awaitOutcomes();
+    return List.copyOf(conflicts);
+  }
+
+  private void addPending(String id, String decision, CompletableFuture<String> outcome)
+      throws IOException {
+    pendingDecisions.add(new PendingDecision(id, decision, outcome));
+    if (pendingDecisions.size() == MAX_PENDING_DECISIONS) {
+      awaitOutcomes();
     }
   }
 

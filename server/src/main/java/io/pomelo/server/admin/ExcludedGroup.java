@@ -3,9 +3,11 @@ package io.pomelo.server.admin;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.client.cluster.MessageId;
+import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
@@ -15,9 +17,12 @@ import io.pomelo.protocol.inspection.ExcludedGroupDescription;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.FindMessagesRequest.Source;
 import io.pomelo.protocol.inspection.FoundMessage;
+import io.pomelo.protocol.inspection.GroupContents;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
+import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.inspection.Page;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionStatus;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
@@ -30,15 +35,20 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a broker group that the cluster has given up, over one connection to its leader. The client
@@ -55,6 +65,25 @@ final class ExcludedGroup implements Closeable {
   record StoredRecord(MessageId id, TopicQueue location, FoundMessage found) {
     ByteBuf getRecord() {
       return Unpooled.wrappedBuffer(found.recordPrefix());
+    }
+
+    /** Returns the handle that the sender has received, also if the timer has fired. */
+    @Nullable String findTimerHandle() {
+      return new StoredMessage(id, MessageRecord.getDeliverAtMs(getRecord(), 0))
+          .getTimerHandle()
+          .orElse(null);
+    }
+
+    GroupAdoption.Omission toOmission(String cause) {
+      return new GroupAdoption.Omission(
+          Objects.requireNonNullElse(findTimerHandle(), id.toString()),
+          location.topic().name(),
+          MessageRecord.getKey(getRecord(), 0),
+          cause);
+    }
+
+    boolean isImported() {
+      return MessageRecord.hasFlag(getRecord(), 0, MessageRecord.FLAG_IMPORTED);
     }
   }
 
@@ -87,6 +116,12 @@ final class ExcludedGroup implements Closeable {
       NodeSession session = new NodeClient(connector, address).openSession(REQUEST_TIMEOUT);
       try {
         ExcludedGroupDescription description = describeGroup(session, /* excludes= */ false);
+        if (description.contents() == null) {
+          session.close();
+          throw NodeReplacement.newRefusal(
+              "%s runs an earlier release, which cannot tell what its log has; upgrade the nodes of group %d first"
+                  .formatted(address, description.getGroupId()));
+        }
         if (description.getGroupId() == groupId) {
           return new ExcludedGroup(session, description);
         }
@@ -129,6 +164,24 @@ final class ExcludedGroup implements Closeable {
         && listed.initialDirectoryIds().equals(description.group().initialDirectoryIds());
   }
 
+  int getGroupId() {
+    return description.getGroupId();
+  }
+
+  GroupContents getContents() {
+    return Objects.requireNonNull(description.contents());
+  }
+
+  /** Returns the current prefixes, which the group may have copied since the connection. */
+  List<GroupContents.QueuePrefix> fetchPrefixes() throws IOException {
+    return Objects.requireNonNull(describeGroup(session, /* excludes= */ false).contents())
+        .prefixes();
+  }
+
+  Collection<TopicQueue> listQueues() {
+    return queuesById.values();
+  }
+
   List<TopicMetadata> listTopics() {
     return description.topics();
   }
@@ -153,23 +206,26 @@ final class ExcludedGroup implements Closeable {
   }
 
   /**
-   * Returns, for each queue id, the lowest offset that some subscription has not acknowledged. That
-   * is the queue's start if it has no subscription.
+   * Returns, for each queue id of the topics that {@code filter} selects, the lowest offset that
+   * some subscription has not acknowledged. That is the queue's start if it has no subscription.
    */
-  Map<Integer, Long> findBacklogStarts() throws IOException {
+  Map<Integer, Long> findBacklogStarts(Predicate<TopicMetadata> filter) throws IOException {
     Map<Integer, Set<String>> groupsByTopicId = listSubscriptions();
-    Map<Integer, Long> offsetsByQueueId = new LinkedHashMap<>();
-    queuesById.keySet().forEach(queueId -> offsetsByQueueId.put(queueId, Long.MAX_VALUE));
-    for (TopicMetadata topic : description.topics()) {
-      for (String consumerGroup : groupsByTopicId.getOrDefault(topic.topicId(), Set.of(""))) {
+    Map<Integer, Long> offsetsByQueueId = new HashMap<>();
+    for (TopicMetadata topic : description.topics().stream().filter(filter).toList()) {
+      Set<String> consumerGroups =
+          new TreeSet<>(groupsByTopicId.getOrDefault(topic.topicId(), Set.of("")));
+      if (TopicNames.isDeadLetterTopic(topic.name())) {
+        // This subscription retains dead letters even before it exists.
+        consumerGroups.add(SubscriptionId.RESOLVING_GROUP);
+      }
+      for (String consumerGroup : consumerGroups) {
         for (QueueDescription queue : describeQueues(topic, consumerGroup)) {
-          offsetsByQueueId.computeIfPresent(
-              queue.queueId(),
-              (_, offset) -> Math.min(offset, Math.max(queue.startOffset(), queue.watermark())));
+          offsetsByQueueId.merge(
+              queue.queueId(), Math.max(queue.startOffset(), queue.watermark()), Math::min);
         }
       }
     }
-    offsetsByQueueId.replaceAll((_, offset) -> offset == Long.MAX_VALUE ? 0 : offset);
     return offsetsByQueueId;
   }
 
@@ -192,37 +248,88 @@ final class ExcludedGroup implements Closeable {
         .queues();
   }
 
-  void readQueue(int queueId, long startOffset, Visitor<StoredRecord> visitor) throws IOException {
-    readRecords(Source.QUEUE, queueId, new Cursor(startOffset, 0), Limits.MAX_BODY_BYTES, visitor);
+  void readQueue(int queueId, long startOffset, long endOffset, Visitor<StoredRecord> visitor)
+      throws IOException {
+    FindMessagesRequest search = createSearch(Source.QUEUE, queueId, Limits.MAX_BODY_BYTES);
+    Cursor cursor = new Cursor(startOffset, 0);
+    while (cursor != null && cursor.major() < endOffset) {
+      Page<FoundMessage> page = readMessagePage(search.withPage(cursor, PAGE_SIZE));
+      for (FoundMessage found : page.items()) {
+        if (found.offset() < endOffset) {
+          visitor.visitItem(describeRecord(found));
+        }
+      }
+      cursor = page.next();
+    }
+  }
+
+  /**
+   * Returns the first offset after the queue's prefix that became visible from {@code position} on.
+   */
+  OptionalLong findVisibleOffset(int queueId, long position) throws IOException {
+    Page<FoundMessage> page =
+        readMessagePage(
+            createSearch(Source.QUEUE, queueId, 0).withPage(new Cursor(0, position), 1));
+    if (!page.items().isEmpty()) {
+      return OptionalLong.of(page.items().getFirst().offset());
+    }
+    return page.next() == null ? OptionalLong.empty() : OptionalLong.of(page.next().major());
+  }
+
+  void checkReadable(int queueId, long offset) throws IOException {
+    readMessagePage(createSearch(Source.QUEUE, queueId, 0).withPage(new Cursor(offset, 0), 1));
+  }
+
+  private Page<FoundMessage> readMessagePage(FindMessagesRequest search) throws IOException {
+    return Page.decode(session.sendRequest(FrameType.FIND_MESSAGES, search), FoundMessage::decode);
   }
 
   /** Visits the timers that are neither cancelled nor fired, by due time. */
   void readTimers(Visitor<StoredRecord> visitor) throws IOException {
-    readRecords(Source.TIMERS, 0, Cursor.START, Limits.MAX_BODY_BYTES, visitor);
+    readRecords(
+        createSearch(Source.TIMERS, 0, Limits.MAX_BODY_BYTES).withoutCancelledTimers(), visitor);
+  }
+
+  /** Visits the cancelled timers whose records are still stored, without their bodies. */
+  void readCancelledTimers(Visitor<StoredRecord> visitor) throws IOException {
+    readRecords(
+        createSearch(Source.TIMERS, 0, 0),
+        timer -> {
+          if (timer.found().state() == MessageState.CANCELLED) {
+            visitor.visitItem(timer);
+          }
+        });
+    Set<MessageId> liveIds = new HashSet<>();
+    readRecords(
+        createSearch(Source.TRANSACTIONS, 0, 0).withoutCancelledTimers(),
+        held -> liveIds.add(held.id()));
+    readHeldMessages(
+        held -> {
+          if (!liveIds.contains(held.id())) {
+            visitor.visitItem(held);
+          }
+        });
   }
 
   /** Visits the half messages and those that wait behind them, in no particular order. */
   void readHeldMessages(Visitor<StoredRecord> visitor) throws IOException {
-    readRecords(Source.TRANSACTIONS, 0, Cursor.START, 0, visitor);
+    readRecords(createSearch(Source.TRANSACTIONS, 0, 0), visitor);
   }
 
-  /** Visits {@code held}, a result of {@link #readHeldMessages}, with its body. */
+  /**
+   * Visits {@code held}, a result of {@link #readHeldMessages}, with its body, unless it is a
+   * cancelled timer.
+   */
   void readHeldBody(StoredRecord held, Visitor<StoredRecord> visitor) throws IOException {
-    FindMessagesRequest search = createSearch(Source.TRANSACTIONS, 0, Limits.MAX_BODY_BYTES);
+    FindMessagesRequest search =
+        createSearch(Source.TRANSACTIONS, 0, Limits.MAX_BODY_BYTES).withoutCancelledTimers();
     readRecords(search.withFilter(search.filter().withPosition(held.found().position())), visitor);
-  }
-
-  private void readRecords(
-      Source source, int queueId, Cursor start, int maxBodyBytes, Visitor<StoredRecord> visitor)
-      throws IOException {
-    readRecords(createSearch(source, queueId, maxBodyBytes).withPage(start, PAGE_SIZE), visitor);
   }
 
   private static FindMessagesRequest createSearch(Source source, int queueId, int maxBodyBytes) {
     MessageFilter filter =
         new MessageFilter(MessageFilter.ANY, KeyHash.NO_KEY, MessageFilter.ANY, 0, Long.MAX_VALUE);
-    return new FindMessagesRequest(source, queueId, filter, Cursor.START, PAGE_SIZE, maxBodyBytes)
-        .withoutCancelledTimers();
+    return new FindMessagesRequest(source, queueId, filter, Cursor.START, PAGE_SIZE, maxBodyBytes);
   }
 
   private void readRecords(FindMessagesRequest search, Visitor<StoredRecord> visitor)

@@ -5,6 +5,7 @@ import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.SendResult;
+import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.protocol.inspection.MessageState;
@@ -31,12 +32,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the cluster what a group that it has given up still owes to consumers. Its messages are
- * only read, so an interrupted adoption can be repeated, which causes duplicates. See
+ * only read, so an interrupted adoption can be repeated, which duplicates no listed timer. See
  * journal/group-adoption.md.
  */
 public final class GroupAdoption implements Closeable {
@@ -46,7 +47,31 @@ public final class GroupAdoption implements Closeable {
   public record UndecidedTransaction(String transactionId, String topic, String key) {}
 
   /** The counts of sent messages and timers, and the topics that the cluster lacked. */
-  public record Result(long messageCount, long timerCount, List<String> createdTopics) {}
+  public record Result(
+      long messageCount, long timerCount, List<String> createdTopics, List<Omission> omissions) {}
+
+  /**
+   * Something that was not sent, or whose acknowledged outcome does not hold in the cluster.
+   *
+   * @param id a message id, a timer handle, or a range of offsets
+   */
+  public record Omission(String id, String topic, String key, String cause) {}
+
+  /**
+   * What the cluster shares with a fenced group.
+   *
+   * @param forkPosition the end of the shared log
+   * @param metadataVersion that of the shared metadata, or -1
+   * @param isAbandoned selects the fenced groups that the operator has given up
+   */
+  record SharedState(long forkPosition, long metadataVersion, IntPredicate isAbandoned) {
+    /** The source of a queue's history has been restored, which is why the group is adopted. */
+    static final SharedState NONE = new SharedState(-1, -1, _ -> true);
+
+    boolean isFenced() {
+      return forkPosition >= 0;
+    }
+  }
 
   /** An order key of a topic. */
   public record TopicKey(String topic, String key) {}
@@ -54,6 +79,11 @@ public final class GroupAdoption implements Closeable {
   /** Learns of each stored timer. */
   public interface HandleListener {
     void onHandleReplaced(String oldHandle, String newHandle) throws IOException;
+
+    /** Returns the handle that an earlier run has passed with {@code oldHandle}, or null. */
+    default @Nullable String findNewHandle(String oldHandle) {
+      return null;
+    }
   }
 
   private record PendingSend(StoredMessage original, CompletableFuture<SendResult> result) {}
@@ -62,8 +92,9 @@ public final class GroupAdoption implements Closeable {
   private final PomeloClient client;
   private final NodeConnector connector;
 
-  /** Selects the records that the cluster lacks. */
-  private final Predicate<StoredRecord> filter;
+  private final ClusterRecords records;
+  private final SharedState shared;
+  private @Nullable OffsetRanges ranges;
 
   private Consumer<TopicKey> keyListener = _ -> {};
 
@@ -72,34 +103,31 @@ public final class GroupAdoption implements Closeable {
 
   private final Map<Long, UndecidedTransaction> transactionsByPosition = new LinkedHashMap<>();
 
-  /** {@code fencedFilter} is null unless the group is the fenced copy of one of the cluster's. */
-  private GroupAdoption(
+  /** Changes nothing. Takes {@code group}, and closes it in {@link #close}. */
+  GroupAdoption(
       ExcludedGroup group,
       PomeloClient client,
       NodeConnector connector,
-      @Nullable Predicate<StoredRecord> fencedFilter)
+      ClusterRecords records,
+      SharedState shared)
       throws IOException {
-    filter = Objects.requireNonNullElse(fencedFilter, _ -> true);
     this.connector = connector;
     this.group = group;
     this.client = client;
-    ClusterMetadata metadata = client.newAdminClient().describeCluster();
-    if (!metadata.getClusterId().equals(group.getClusterId())) {
-      throw NodeReplacement.newRefusal(
-          "the group belongs to cluster %s, not to %s"
-              .formatted(group.getClusterId(), metadata.getClusterId()));
-    }
-    if (fencedFilter == null && group.isPartOf(metadata)) {
-      throw NodeReplacement.newRefusal("the group is part of the cluster");
-    }
+    this.records = records;
+    this.shared = shared;
     loadTransactions();
   }
 
   private void loadTransactions() throws IOException {
     heldMessages.clear();
     transactionsByPosition.clear();
-    group.readHeldMessages(heldMessages::add);
-    heldMessages.removeIf(held -> !filter.test(held));
+    group.readHeldMessages(
+        held -> {
+          if (!records.hasRecord(held, group.getGroupId())) {
+            heldMessages.add(held);
+          }
+        });
     heldMessages.sort(Comparator.comparingLong(held -> held.found().position()));
     for (StoredRecord held : heldMessages) {
       if (held.found().state() == MessageState.HALF) {
@@ -125,32 +153,19 @@ public final class GroupAdoption implements Closeable {
     Retries.runWithRetries(
         leaderTimeout,
         () -> connected.add(ExcludedGroup.connectToLeader(connector, addresses, groupId)));
-    return createAdoption(connected.getFirst(), client, connector, null);
-  }
-
-  /** Connects to the leader of a fenced group, of whose records {@code filter} selects. */
-  static GroupAdoption prepareFencedAdoption(
-      NodeConnector connector,
-      HostPort leader,
-      int groupId,
-      PomeloClient client,
-      Predicate<StoredRecord> filter)
-      throws IOException {
-    return createAdoption(
-        ExcludedGroup.connectToLeader(connector, List.of(leader), groupId),
-        client,
-        connector,
-        filter);
-  }
-
-  private static GroupAdoption createAdoption(
-      ExcludedGroup group,
-      PomeloClient client,
-      NodeConnector connector,
-      @Nullable Predicate<StoredRecord> fencedFilter)
-      throws IOException {
+    ExcludedGroup group = connected.getFirst();
     try {
-      return new GroupAdoption(group, client, connector, fencedFilter);
+      ClusterMetadata metadata = client.newAdminClient().describeCluster();
+      if (!metadata.getClusterId().equals(group.getClusterId())) {
+        throw NodeReplacement.newRefusal(
+            "the group belongs to cluster %s, not to %s"
+                .formatted(group.getClusterId(), metadata.getClusterId()));
+      }
+      if (group.isPartOf(metadata)) {
+        throw NodeReplacement.newRefusal("the group is part of the cluster");
+      }
+      ClusterRecords records = new ClusterRecords(client.newAdminClient(), connector);
+      return new GroupAdoption(group, client, connector, records, SharedState.NONE);
     } catch (IOException | RuntimeException e) {
       group.close();
       throw e;
@@ -203,15 +218,17 @@ public final class GroupAdoption implements Closeable {
       Set<String> committedIds, Set<String> rolledBackIds, HandleListener listener)
       throws IOException {
     checkDecisions(committedIds, rolledBackIds);
-    group.excludeGroup();
-    loadTransactions();
+    OffsetRanges selected = selectRanges();
     checkDecisions(committedIds, rolledBackIds);
-    List<String> createdTopics =
-        AdoptedTopics.createMissing(group, client.newAdminClient(), connector);
-    Map<Integer, Long> offsetsByQueueId = group.findBacklogStarts();
-    try (Producer producer = client.newProducer()) {
-      Sender sender = new Sender(producer, listener);
-      sendQueues(offsetsByQueueId, sender);
+    AdoptedTopics topics = new AdoptedTopics(shared.metadataVersion());
+    topics.createMissing(group, client.newAdminClient(), connector);
+    try (Producer producer = client.newProducer();
+        Sender sender = new Sender(producer, listener, topics)) {
+      sender.omissions.addAll(selected.listOmissions());
+      if (!shared.isFenced()) {
+        sender.omissions.addAll(MovedOutcomes.repeatCancellations(group, records, producer));
+      }
+      selected.readMessages(sender::sendRecord);
       for (StoredRecord held : heldMessages) {
         if (held.found().state() != MessageState.HALF
             || committedIds.contains(getTransactionId(held))) {
@@ -220,34 +237,27 @@ public final class GroupAdoption implements Closeable {
       }
       group.readTimers(sender::sendRecord);
       // The group still fires timers.
-      sendQueues(offsetsByQueueId, sender);
+      selected.readMessages(sender::sendRecord);
       sender.awaitSends(0);
       group.checkUnchanged(/* excludes= */ false);
-      return new Result(sender.messageCount, sender.timerCount, createdTopics);
+      return new Result(
+          sender.messageCount, sender.timerCount, topics.listCreatedNames(), sender.omissions);
     }
+  }
+
+  /** Makes the group refuse clients, and fails unless all that is to be sent can be read. */
+  OffsetRanges selectRanges() throws IOException {
+    if (ranges == null) {
+      group.excludeGroup();
+      loadTransactions();
+      ranges = new OffsetRanges(group, shared.forkPosition(), shared.isAbandoned());
+    }
+    return ranges;
   }
 
   private String getTransactionId(StoredRecord half) {
     return Objects.requireNonNull(transactionsByPosition.get(half.found().transactionPosition()))
         .transactionId();
-  }
-
-  /** Advances each offset beyond the messages that it has sent. */
-  private void sendQueues(Map<Integer, Long> offsetsByQueueId, Sender sender) throws IOException {
-    // Most queues have no backlog, and a read of each would take a round trip.
-    Map<Integer, Long> endOffsetsByQueueId = group.findEndOffsets();
-    for (Map.Entry<Integer, Long> entry : offsetsByQueueId.entrySet()) {
-      if (entry.getValue() >= endOffsetsByQueueId.getOrDefault(entry.getKey(), Long.MAX_VALUE)) {
-        continue;
-      }
-      group.readQueue(
-          entry.getKey(),
-          entry.getValue(),
-          stored -> {
-            sender.sendRecord(stored);
-            entry.setValue(stored.found().offset() + 1);
-          });
-    }
   }
 
   @Override
@@ -256,24 +266,42 @@ public final class GroupAdoption implements Closeable {
   }
 
   /** Sends in call order, and stops at the first failure. */
-  private final class Sender {
+  private final class Sender implements Closeable {
     private final Producer producer;
     private final HandleListener listener;
     private final Deque<PendingSend> pendingSends = new ArrayDeque<>();
+    private final AdoptedTopics topics;
+
+    /** A timer that fires in the group meanwhile is read twice. */
+    private final Set<MessageId> visitedTimerIds = new HashSet<>();
+
+    final List<Omission> omissions = new ArrayList<>();
     long messageCount;
     long timerCount;
 
-    Sender(Producer producer, HandleListener listener) {
+    Sender(Producer producer, HandleListener listener, AdoptedTopics topics) {
       this.producer = producer;
+      this.topics = topics;
       this.listener = listener;
     }
 
     void sendRecord(StoredRecord stored) throws IOException {
-      if (!filter.test(stored)) {
-        return;
-      }
       TopicMetadata topic = stored.location().topic();
       ByteBuf record = stored.getRecord();
+      if (records.hasRecord(stored, group.getGroupId())) {
+        if (!shared.isFenced()) {
+          MovedOutcomes.repeatCommit(stored, client.newAdminClient());
+        }
+        return;
+      }
+      String handle = stored.findTimerHandle();
+      if (handle != null && (!visitedTimerIds.add(stored.id()) || wasSentEarlier(handle))) {
+        return;
+      }
+      if (topics.isDeleted(topic)) {
+        omissions.add(stored.toOmission("the topic was deleted after the failover"));
+        return;
+      }
       // The topic may have another id here, which would make a consumer skip the retry.
       Map<String, String> properties = new LinkedHashMap<>(MessageRecord.getProperties(record, 0));
       properties.remove(OriginTopic.PROPERTY);
@@ -299,19 +327,40 @@ public final class GroupAdoption implements Closeable {
               new StoredMessage(stored.id(), deliverAtMs), producer.sendAsync(message)));
     }
 
+    /** The cluster may have been restored since that run. */
+    private boolean wasSentEarlier(String oldHandle) throws IOException {
+      String newHandle = listener.findNewHandle(oldHandle);
+      StoredMessage copy = newHandle == null ? null : StoredMessage.tryParseTimerHandle(newHandle);
+      return copy != null && records.hasSentRecord(copy.id());
+    }
+
+    /** Passes on the handles of the timers that are stored, so that a repetition skips them. */
+    @Override
+    public void close() throws IOException {
+      for (PendingSend send : pendingSends) {
+        SendResult result = send.result().exceptionally(_ -> null).join();
+        if (result != null) {
+          countSend(send, result);
+        }
+      }
+    }
+
     /** Also consumes the completed sends, so that no send follows a known failure. */
     void awaitSends(int maxPendingCount) throws IOException {
       while (pendingSends.size() > maxPendingCount
           || (!pendingSends.isEmpty() && pendingSends.element().result().isDone())) {
         PendingSend send = pendingSends.remove();
-        SendResult result = awaitResult(send);
-        String oldHandle = send.original().getTimerHandle().orElse(null);
-        if (oldHandle == null) {
-          messageCount++;
-        } else {
-          timerCount++;
-          listener.onHandleReplaced(oldHandle, result.getTimerHandle().orElseThrow());
-        }
+        countSend(send, awaitResult(send));
+      }
+    }
+
+    private void countSend(PendingSend send, SendResult result) throws IOException {
+      String oldHandle = send.original().getTimerHandle().orElse(null);
+      if (oldHandle == null) {
+        messageCount++;
+      } else {
+        timerCount++;
+        listener.onHandleReplaced(oldHandle, result.getTimerHandle().orElseThrow());
       }
     }
 
@@ -320,7 +369,7 @@ public final class GroupAdoption implements Closeable {
         return send.result().join();
       } catch (CompletionException e) {
         throw new IOException(
-            "message %s was not stored after %d others: %s; repeat the command, which sends those again"
+            "message %s was not stored after %d others: %s; repeat the command, which sends those again, except for the timers"
                 .formatted(
                     send.original().getMessageId(),
                     messageCount + timerCount,

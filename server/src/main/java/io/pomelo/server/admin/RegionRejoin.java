@@ -2,9 +2,10 @@ package io.pomelo.server.admin;
 
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
+import io.pomelo.protocol.inspection.RecordIdRanges;
 import io.pomelo.protocol.region.Region;
+import io.pomelo.protocol.region.RegionPlan;
 import io.pomelo.protocol.region.RegionReport;
-import io.pomelo.protocol.region.ReplicaReport;
 import io.pomelo.protocol.region.ReplicaReport.State;
 import io.pomelo.server.support.Retries;
 import java.io.Closeable;
@@ -16,14 +17,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers what a fenced region acknowledged and did not ship, and then makes it the standby. The
- * region is only read until the end, so an interrupted rejoin can be repeated, which causes
- * duplicates.
+ * region is only read until the end, so an interrupted rejoin can be repeated. It reads all that
+ * can fail before its first change. See journal/group-adoption.md.
  */
 public final class RegionRejoin implements Closeable {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
@@ -40,6 +44,7 @@ public final class RegionRejoin implements Closeable {
    *
    * @param reorderedKeys their unshipped messages follow those that were sent after the failover
    * @param uncheckedGroupIds their log no longer had all decisions, so those were not repeated
+   * @param abandonedGroupIds what they had not shipped is lost
    */
   public record Result(
       long messageCount,
@@ -47,40 +52,55 @@ public final class RegionRejoin implements Closeable {
       List<String> createdTopics,
       List<GroupAdoption.TopicKey> reorderedKeys,
       List<Conflict> conflicts,
-      List<Integer> uncheckedGroupIds) {}
-
-  /** The first position and record id that the regions may not share; 0 if that is unknown. */
-  private record Fork(long position, long recordId) {
-    static final Fork UNKNOWN = new Fork(0, 0);
-  }
+      List<Integer> uncheckedGroupIds,
+      List<Integer> abandonedGroupIds,
+      List<GroupAdoption.Omission> omissions) {}
 
   private final StandbyAdmin standby;
   private final RegionView view;
   private final PomeloClient client;
   private final Map<Integer, RegionView.Member> leadersByGroupId = new TreeMap<>();
-  private final Map<Integer, Fork> forksByGroupId = new HashMap<>();
+  private final Set<Integer> abandonedGroupIds;
+  private final List<ExcludedGroup> groups = new ArrayList<>();
   private final List<GroupAdoption> adoptions = new ArrayList<>();
+  private final List<Integer> uncheckedGroupIds = new ArrayList<>();
+  private @Nullable DecisionReplay replay;
 
-  private RegionRejoin(StandbyAdmin standby, RegionView view, PomeloClient client)
+  private RegionRejoin(
+      StandbyAdmin standby, RegionView view, PomeloClient client, Set<Integer> abandonedGroupIds)
       throws IOException {
+    this.abandonedGroupIds = new TreeSet<>(abandonedGroupIds);
     this.standby = standby;
     this.view = view;
     this.client = client;
     view.checkServing();
-    for (int groupId : RegionView.listGroupIds(view.plan().getStandby())) {
+    List<Integer> groupIds = RegionView.listGroupIds(view.plan().getStandby());
+    if (!groupIds.containsAll(abandonedGroupIds)) {
+      throw NodeReplacement.newRefusal(
+          "--abandon-groups names %s, but the fenced region has the groups %s"
+              .formatted(this.abandonedGroupIds, groupIds));
+    }
+    for (int groupId : groupIds) {
       locateGroup(groupId);
     }
   }
 
-  /** Connects to the leaders of the fenced region, and changes nothing. */
-  public static RegionRejoin prepareRejoin(StandbyAdmin standby, PomeloClient client)
+  /**
+   * Connects to the leaders of the fenced region, and changes nothing.
+   *
+   * @param abandonedGroupIds the fenced groups that cannot elect a leader, and are not read
+   */
+  public static RegionRejoin prepareRejoin(
+      StandbyAdmin standby, PomeloClient client, Set<Integer> abandonedGroupIds)
       throws IOException {
     if (!standby.fetchView().plan().isStandbyFenced()) {
       throw NodeReplacement.newRefusal("no region is fenced, so there is nothing to rejoin");
     }
     List<RegionRejoin> located = new ArrayList<>();
     Retries.runWithRetries(
-        LEADER_TIMEOUT, () -> located.add(new RegionRejoin(standby, standby.fetchView(), client)));
+        LEADER_TIMEOUT,
+        () ->
+            located.add(new RegionRejoin(standby, standby.fetchView(), client, abandonedGroupIds)));
     RegionRejoin rejoin = located.getFirst();
     try {
       rejoin.connectToLeaders();
@@ -104,53 +124,91 @@ public final class RegionRejoin implements Closeable {
     }
     RegionView.Member leader = view.findLeader(fenced, groupId).orElse(null);
     if (leader != null) {
+      if (abandonedGroupIds.contains(groupId)) {
+        throw NodeReplacement.newRefusal(
+            "group %d has a leader in the fenced region, and can be read; omit it from --abandon-groups"
+                .formatted(groupId));
+      }
       leadersByGroupId.put(groupId, leader);
-      forksByGroupId.put(groupId, findFork(groupId, leader.replica()));
-    } else if (2 * view.listMembers(fenced, groupId, State.STANDBY).size()
-        > fenced.listMembers(groupId).size()) {
-      // The region was lost before this group took over there, so it has acknowledged nothing.
-      forksByGroupId.put(groupId, new Fork(Long.MAX_VALUE, Long.MAX_VALUE));
-    } else {
+    } else if (!abandonedGroupIds.contains(groupId)
+        // If the region was lost before the group took over there, it has acknowledged nothing.
+        && 2 * view.listMembers(fenced, groupId, State.STANDBY).size()
+            <= fenced.listMembers(groupId).size()) {
       throw new IOException(
-          "group %d has no leader in the fenced region; start a majority of its nodes there"
-              .formatted(groupId));
+          "group %d has no leader in the fenced region; start a majority of its nodes there, or, if their disks are lost, give up what it has not shipped with --abandon-groups %d"
+              .formatted(groupId, groupId));
     }
-  }
-
-  /** Whichever region continued first has the lower end of the entries below the fence's term. */
-  private Fork findFork(int groupId, ReplicaReport fenced) {
-    ReplicaReport lower =
-        view.findLeader(view.plan().getPrimary(), groupId)
-            .map(RegionView.Member::replica)
-            .map(primary -> primary.forkPosition() < fenced.forkPosition() ? primary : fenced)
-            .orElse(fenced);
-    return lower.forkPosition() < 0
-        ? Fork.UNKNOWN
-        : new Fork(lower.forkPosition(), lower.forkRecordId());
   }
 
   private void connectToLeaders() throws IOException {
+    ClusterRecords records = new ClusterRecords(client.newAdminClient(), view.connector());
+    Map<Integer, LogFork> forksByGroupId = new HashMap<>();
     for (Map.Entry<Integer, RegionView.Member> leader : leadersByGroupId.entrySet()) {
-      adoptions.add(
-          GroupAdoption.prepareFencedAdoption(
-              view.connector(),
-              leader.getValue().getAddress(),
-              leader.getKey(),
-              client,
-              record -> isUnshipped(record, leader.getKey())));
+      int groupId = leader.getKey();
+      groups.add(
+          ExcludedGroup.connectToLeader(
+              view.connector(), List.of(leader.getValue().getAddress()), groupId));
+      RecordIdRanges recordIds = groups.getLast().getContents().recordIds();
+      findFork(groupId, recordIds, records)
+          .ifPresent(
+              fork -> {
+                forksByGroupId.put(groupId, fork);
+                records.addFencedLog(groupId, recordIds, fork);
+              });
+    }
+    long metadataVersion = readUnshippedEntries(records, forksByGroupId);
+    for (ExcludedGroup group : groups) {
+      LogFork fork = forksByGroupId.get(group.getGroupId());
+      GroupAdoption.SharedState shared =
+          new GroupAdoption.SharedState(
+              fork == null ? 0 : fork.sharedEndPosition(),
+              metadataVersion,
+              abandonedGroupIds::contains);
+      adoptions.add(new GroupAdoption(group, client, view.connector(), records, shared));
     }
   }
 
-  /**
-   * A record that has moved counts by the id that its first group gave it. If that group was
-   * removed before the failover, it counts by its copy in the group {@code ownerGroupId}.
-   */
-  private boolean isUnshipped(ExcludedGroup.StoredRecord record, int ownerGroupId) {
-    Fork originFork = forksByGroupId.get(record.id().groupId());
-    return originFork != null
-        ? record.id().position() >= originFork.recordId()
-        : record.found().position()
-            >= Objects.requireNonNull(forksByGroupId.get(ownerGroupId)).recordId();
+  /** Returns nothing if the standby had no copy; each region may have a group with that id. */
+  private Optional<LogFork> findFork(int groupId, RecordIdRanges fenced, ClusterRecords records) {
+    RecordIdRanges cluster = records.findRanges(groupId);
+    List<Long> termPositions =
+        view.listMembers(view.plan().getPrimary(), groupId).stream()
+            .map(member -> member.replica().forkPosition())
+            .toList();
+    return view.plan().sharedPrefixes().stream()
+        .filter(prefix -> prefix.groupId() == groupId)
+        .map(RegionPlan.SharedPrefix::endPosition)
+        .findFirst()
+        .map(
+            shippedPosition ->
+                cluster == null
+                    ? LogFork.ofEntry(shippedPosition)
+                    : LogFork.findFork(fenced, cluster, shippedPosition, termPositions));
+  }
+
+  /** Returns a metadata version that both regions have had, or -1. */
+  private long readUnshippedEntries(ClusterRecords records, Map<Integer, LogFork> forksByGroupId)
+      throws IOException {
+    replay = new DecisionReplay(view.clusterId(), client.newAdminClient(), records);
+    long sharedVersion = -1;
+    for (ExcludedGroup group : groups) {
+      int groupId = group.getGroupId();
+      LogFork fork = forksByGroupId.getOrDefault(groupId, LogFork.ofEntry(0));
+      RegionView.Member leader = Objects.requireNonNull(leadersByGroupId.get(groupId));
+      DecisionReplay.LogSummary summary =
+          replay.readLog(view.connector().createClient(leader.getAddress()), groupId, fork);
+      if (!summary.isComplete()) {
+        uncheckedGroupIds.add(groupId);
+      } else {
+        sharedVersion =
+            Math.max(
+                sharedVersion,
+                summary.metadataVersion() < 0
+                    ? group.getContents().metadataVersion()
+                    : summary.metadataVersion());
+      }
+    }
+    return sharedVersion;
   }
 
   /** Returns the open transactions that only the fenced region has; the operator decides them. */
@@ -162,9 +220,15 @@ public final class RegionRejoin implements Closeable {
   public Result deliverUnshippedData(
       Set<String> committedIds, Set<String> rolledBackIds, GroupAdoption.HandleListener listener)
       throws IOException {
+    for (GroupAdoption adoption : adoptions) {
+      adoption.selectRanges();
+    }
     GroupAdoption.checkDecisions(listTransactions(), committedIds, rolledBackIds);
-    List<Integer> uncheckedGroupIds = new ArrayList<>();
-    List<Conflict> conflicts = replayDecisions(uncheckedGroupIds);
+    List<Conflict> conflicts;
+    try (Producer producer = client.newProducer()) {
+      conflicts = Objects.requireNonNull(replay).replayDecisions(producer);
+    }
+    List<GroupAdoption.Omission> omissions = new ArrayList<>();
     long messageCount = 0;
     long timerCount = 0;
     List<String> createdTopics = new ArrayList<>();
@@ -179,9 +243,17 @@ public final class RegionRejoin implements Closeable {
       messageCount += result.messageCount();
       timerCount += result.timerCount();
       createdTopics.addAll(result.createdTopics());
+      omissions.addAll(result.omissions());
     }
     return new Result(
-        messageCount, timerCount, createdTopics, List.copyOf(keys), conflicts, uncheckedGroupIds);
+        messageCount,
+        timerCount,
+        createdTopics,
+        List.copyOf(keys),
+        conflicts,
+        uncheckedGroupIds,
+        List.copyOf(abandonedGroupIds),
+        omissions);
   }
 
   private static Set<String> selectOwnIds(GroupAdoption adoption, Set<String> ids) {
@@ -191,22 +263,6 @@ public final class RegionRejoin implements Closeable {
         .collect(Collectors.toSet());
   }
 
-  private List<Conflict> replayDecisions(List<Integer> uncheckedGroupIds) throws IOException {
-    try (Producer producer = client.newProducer()) {
-      DecisionReplay replay =
-          new DecisionReplay(view.clusterId(), client.newAdminClient(), producer);
-      for (Map.Entry<Integer, RegionView.Member> leader : leadersByGroupId.entrySet()) {
-        int groupId = leader.getKey();
-        long forkPosition = Objects.requireNonNull(forksByGroupId.get(groupId)).position();
-        NodeClient node = view.connector().createClient(leader.getValue().getAddress());
-        if (forkPosition == 0 || !replay.replayGroup(node, groupId, forkPosition)) {
-          uncheckedGroupIds.add(groupId);
-        }
-      }
-      return replay.listConflicts();
-    }
-  }
-
   /** Makes the fenced nodes set their replicas aside, and copy the primary's. */
   public void endFence() throws IOException {
     standby.endFence(view);
@@ -214,8 +270,8 @@ public final class RegionRejoin implements Closeable {
 
   @Override
   public void close() throws IOException {
-    for (GroupAdoption adoption : adoptions) {
-      adoption.close();
+    for (ExcludedGroup group : groups) {
+      group.close();
     }
   }
 }

@@ -7,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.pomelo.client.CancelResult;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.Message;
+import io.pomelo.client.MessageDetails;
+import io.pomelo.client.MessageQuery;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
+import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.server.admin.GroupAdoption.UndecidedTransaction;
 import io.pomelo.server.config.HostPort;
@@ -105,7 +109,7 @@ class GroupAdoptionTest {
           .hasMessageContaining("no open transaction mistyped");
 
       assertThat(adoption.adoptGroup(Set.of(committedId), Set.of(rolledBackId), handles::put))
-          .isEqualTo(new GroupAdoption.Result(6, 1, List.of("refunds")));
+          .isEqualTo(new GroupAdoption.Result(6, 1, List.of("refunds"), List.of()));
 
       try (Consumer _ = startConsumer(client, "orders", "refunds")) {
         awaitBodies(
@@ -122,6 +126,89 @@ class GroupAdoptionTest {
       assertThat(handles).containsOnlyKeys(pendingHandle);
       assertThat(client.newProducer().cancelTimer(handles.get(pendingHandle)))
           .isEqualTo(CancelResult.CANCELLED);
+    }
+  }
+
+  @Test
+  @Timeout(300)
+  void adoptionSendsEachTimerOnceAndKeepsReadDeadLetters() throws Exception {
+    cluster.startCluster(1);
+    cluster.createTopic("orders");
+    List<String> survivingHandles;
+    List<String> survivingIds;
+    try (PomeloClient client = cluster.openClient();
+        TransactionProducer producer =
+            client.newTransactionProducer("checkout", _ -> TransactionState.UNKNOWN)) {
+      survivingIds =
+          IntStream.range(0, 20)
+              .mapToObj(
+                  index -> producer.prepare(createMessage("key-" + index, "paid").build()).getId())
+              .toList();
+      survivingHandles =
+          IntStream.range(0, 20).mapToObj(index -> sendTimer(producer, "key-" + index)).toList();
+      cluster.createTopic("marker");
+    }
+    // The creation of a later topic shows that the survivor has applied the timers.
+    InProcessCluster.awaitAssertion(() -> cluster.getNode(2).fetchMetadata().getTopic("marker"));
+    cluster.awaitHealth();
+    cluster.stopNode(2);
+    cluster.addGroup();
+    String transactionId;
+    String lostHandle;
+    int movedIndex;
+    try (PomeloClient client = cluster.openClient()) {
+      client.newAdminClient().getGrowth().startRebalance();
+      List<String> keys = awaitKeysOfAddedGroup(client, "orders");
+      TransactionProducer producer =
+          client.newTransactionProducer("checkout", _ -> TransactionState.UNKNOWN);
+      movedIndex = Integer.parseInt(keys.get(0).substring("key-".length()));
+      producer.cancelTimer(survivingHandles.get(movedIndex));
+      client.newAdminClient().commitTransaction(survivingIds.get(movedIndex));
+      lostHandle = sendTimer(producer, keys.get(0));
+      Transaction transaction =
+          producer.prepare(createMessage(keys.get(1), "expired").delay(Duration.ofDays(1)).build());
+      transactionId = transaction.getId();
+      producer.cancelTimer(transaction.getSendResults().getFirst().getTimerHandle().orElseThrow());
+      cluster.createTopic("%DLQ%billing");
+      String letterKey = awaitKeysOfAddedGroup(client, "%DLQ%billing").getFirst();
+      producer.send(Message.builder("%DLQ%billing").key(letterKey).body("failed").build());
+      try (Consumer _ = startConsumer(client, "%DLQ%billing")) {
+        awaitBodies(Map.of(letterKey, List.of("failed")));
+      }
+    }
+    promoteWithoutAddedGroup();
+
+    try (PomeloClient client = openRestoredClient();
+        GroupAdoption adoption =
+            Awaitility.await()
+                .atMost(InProcessCluster.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> prepareAdoption(client, 1), _ -> true)) {
+      Map<String, String> handles = new HashMap<>();
+      GroupAdoption.Result result =
+          adoption.adoptGroup(Set.of(transactionId), Set.of(), handles::put);
+
+      assertThat(result.messageCount()).as("adopted dead letters").isEqualTo(1);
+      assertThat(handles).containsOnlyKeys(lostHandle);
+      assertThat(client.newAdminClient().getMessages().findTimers(MessageQuery.ALL).readPage(100))
+          .map(MessageDetails::timerHandle)
+          .containsAll(survivingHandles)
+          .hasSize(survivingHandles.size() + 1);
+      assertThat(
+              client
+                  .newAdminClient()
+                  .getMessages()
+                  .findScheduledTimers(MessageQuery.ALL)
+                  .readPage(100))
+          .map(MessageDetails::timerHandle)
+          .doesNotContain(survivingHandles.get(movedIndex));
+      assertThat(
+              client
+                  .newAdminClient()
+                  .getMessages()
+                  .getMessage(survivingIds.get(movedIndex))
+                  .state())
+          .isEqualTo(MessageState.VISIBLE);
     }
   }
 

@@ -1,0 +1,259 @@
+package io.pomelo.cli.cluster;
+
+import static io.pomelo.cli.CommandResult.runClusterCommand;
+import static io.pomelo.cli.CommandResult.runOnServers;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.Message;
+import io.pomelo.client.MessageDetails;
+import io.pomelo.client.MessageQuery;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.Producer;
+import io.pomelo.client.SubscriptionTotals;
+import io.pomelo.client.Transaction;
+import io.pomelo.client.TransactionProducer;
+import io.pomelo.client.TransactionState;
+import io.pomelo.server.admin.RegionFailover;
+import io.pomelo.server.admin.RegionRejoin;
+import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.cluster.LocalRegions;
+import io.pomelo.server.layout.ClusterLayout;
+import io.pomelo.server.layout.FreePorts;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** A rejoin gives the cluster exactly what it lacks, with the acknowledged outcome. */
+class RejoinOutcomeTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int KEY_COUNT = 12;
+
+  @TempDir Path directory;
+
+  private LocalCluster first;
+  private LocalCluster second;
+  private LocalRegions regions;
+
+  private Path getClusterDirectory() {
+    return directory.resolve("cluster");
+  }
+
+  @AfterEach
+  void stopRegions() throws IOException {
+    LocalCluster.stopCluster(getClusterDirectory());
+  }
+
+  @Test
+  void rejoinKeepsCancellationsDeletionsAndConsumedMessages() throws Exception {
+    startPrimary(1);
+    String transactionId;
+    String deletedId;
+    String timerHandle;
+    try (PomeloClient client = openClient(first)) {
+      client.newAdminClient().createTopic("refunds", 1);
+      TransactionProducer producer = createProducer(client);
+      producer.send(createMessage("order", "created").build());
+      runOnServers(first.getServers(), "consume orders --group reports --count 1").parseJson();
+      addAndStopStandby();
+      producer.send(createMessage("order", "paid").build());
+      runOnServers(first.getServers(), "consume orders --group reports --count 1").parseJson();
+      deletedId = producer.send(Message.builder("refunds").key("order").build()).getMessageId();
+      timerHandle = producer.send(createTimer("pending")).getTimerHandle().orElseThrow();
+      Transaction transaction = producer.prepare(createTimer("cancelled"));
+      producer.cancelTimer(transaction.getSendResults().getFirst().getTimerHandle().orElseThrow());
+      transactionId = transaction.getId();
+    }
+    failOver();
+    try (PomeloClient client = openClient(second)) {
+      AdminClient admin = client.newAdminClient();
+      admin.deleteTopic("refunds");
+      admin.createTopic("refunds", 1);
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptions()
+          .untilAsserted(() -> admin.getConsumerGroups().deleteSubscription("reports", "orders"));
+      first.restartNodes(first.listNodeIds());
+      // This run is interrupted before it ends the fence.
+      try (RegionRejoin rejoin =
+          RegionRejoin.prepareRejoin(regions.createAdmin(), client, Set.of())) {
+        List<String> lines = new ArrayList<>();
+        rejoin.deliverUnshippedData(
+            Set.of(transactionId),
+            Set.of(),
+            (oldHandle, newHandle) -> lines.add(oldHandle + "\t" + newHandle));
+        Files.write(directory.resolve("handles"), lines);
+        assertThat(lines).singleElement().asString().startsWith(timerHandle);
+      }
+
+      JsonNode result = runRejoin("--commit " + transactionId);
+
+      assertThat(result.get("omissions").findValuesAsString("id")).containsExactly(deletedId);
+      assertThat(listMessages(admin, "refunds")).isEmpty();
+      assertThat(listMessages(admin, "orders"))
+          .map(message -> new String(message.body(), StandardCharsets.UTF_8))
+          .containsOnly("created", "paid", "pending")
+          .containsOnlyOnce("created", "pending");
+      assertThat(admin.getConsumerGroups().listSubscriptions())
+          .map(SubscriptionTotals::consumerGroup)
+          .doesNotContain("reports");
+    }
+  }
+
+  @Test
+  void rejoinRepeatsOutcomesOfMovedRecordsUnderTheirOriginalIds() throws Exception {
+    startPrimary(2);
+    List<String> transactionIds = new ArrayList<>();
+    List<String> handles = new ArrayList<>();
+    try (PomeloClient client = openClient(first)) {
+      TransactionProducer producer = createProducer(client);
+      for (int index = 0; index < KEY_COUNT; index++) {
+        handles.add(producer.send(createTimer("key-" + index)).getTimerHandle().orElseThrow());
+        transactionIds.add(producer.prepare(createMessage("key-" + index, "paid").build()).getId());
+      }
+    }
+    assertThat(transactionIds).anyMatch(id -> id.contains("-1-"));
+    runClusterCommand(getClusterDirectory(), "remove-group", 1, "--force").parseJson();
+    first = LocalCluster.open(getClusterDirectory());
+    addAndStopStandby();
+    try (PomeloClient client = openClient(first);
+        Producer producer = client.newProducer()) {
+      transactionIds.forEach(client.newAdminClient()::commitTransaction);
+      handles.forEach(producer::cancelTimer);
+    }
+    failOver();
+    try (PomeloClient client = openClient(second)) {
+      AdminClient admin = client.newAdminClient();
+      String conflictId =
+          transactionIds.stream().filter(id -> id.contains("-1-")).findFirst().orElseThrow();
+      admin.rollbackTransaction(conflictId);
+      first.restartNodes(first.listNodeIds());
+
+      JsonNode result = runRejoin("");
+
+      assertThat(result.get("conflicts").findValuesAsString("id")).containsExactly(conflictId);
+      assertThat(result.get("message_count").asInt()).isZero();
+      assertThat(admin.listTransactions()).isEmpty();
+      assertThat(admin.getMessages().findScheduledTimers(MessageQuery.ALL).readPage(100)).isEmpty();
+    }
+  }
+
+  @Test
+  void rejoinDeliversTheIntactGroupIfAnotherIsAbandoned() throws Exception {
+    startPrimary(2);
+    addAndStopStandby();
+    List<String> intactKeys = new ArrayList<>();
+    try (PomeloClient client = openClient(first);
+        Producer producer = client.newProducer()) {
+      for (int index = 0; index < KEY_COUNT; index++) {
+        if (producer
+            .send(createMessage("key-" + index, "paid").build())
+            .getMessageId()
+            .contains("-0-")) {
+          intactKeys.add("key-" + index);
+        }
+      }
+    }
+    failOver();
+    first.restartNodes(first.listGroupNodeIds(0));
+    try (PomeloClient client = openClient(second);
+        RegionRejoin rejoin =
+            RegionRejoin.prepareRejoin(regions.createAdmin(), client, Set.of(1))) {
+      RegionRejoin.Result result = rejoin.deliverUnshippedData(Set.of(), Set.of(), (_, _) -> {});
+      rejoin.endFence();
+
+      assertThat(result.abandonedGroupIds()).containsExactly(1);
+      assertThat(listMessages(client.newAdminClient(), "orders"))
+          .map(MessageDetails::key)
+          .isNotEmpty()
+          .containsExactlyInAnyOrderElementsOf(intactKeys);
+    }
+  }
+
+  private void startPrimary(int groupCount) throws Exception {
+    first =
+        LocalCluster.builder(getClusterDirectory())
+            .groupCount(groupCount)
+            .memoryBudget(256L << 20)
+            .diskBudget(256L << 20)
+            .start();
+    runOnServers(first.getServers(), "topic create orders").parseJson();
+  }
+
+  private void addAndStopStandby() throws Exception {
+    regions = new LocalRegions(getClusterDirectory(), /* detached= */ false);
+    regions.addStandby(
+        FreePorts.findBasePort(6 * ClusterLayout.PORTS_PER_NODE)
+            - first.getConfigs().getFirst().clientAddress().port());
+    regions.createAdmin().awaitCopies(TIMEOUT);
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                runOnServers(first.getServers(), "cluster standby status")
+                    .parseJson()
+                    .findValuesAsString("lag_bytes")
+                    .stream()
+                    .allMatch("0"::equals));
+    second = regions.openSecondRegion();
+    second.killNodes(second.listNodeIds());
+  }
+
+  private void failOver() throws Exception {
+    first.killNodes(first.listNodeIds());
+    second.restartNodes(second.listNodeIds());
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(
+            () -> RegionFailover.prepareFailover(regions.createAdmin().fetchView()),
+            Objects::nonNull)
+        .failOver(TIMEOUT);
+  }
+
+  private JsonNode runRejoin(String options) {
+    return runOnServers(
+            second.getServers(),
+            "cluster standby rejoin --force --timer-handles %s %s"
+                .formatted(directory.resolve("handles"), options)
+                .strip())
+        .parseJson();
+  }
+
+  private static List<MessageDetails> listMessages(AdminClient admin, String topic) {
+    return admin
+        .getMessages()
+        .findMessages(MessageQuery.ALL.withTopic(topic))
+        .readPage(100)
+        .stream()
+        .map(message -> admin.getMessages().getMessage(message.messageId()))
+        .toList();
+  }
+
+  private static TransactionProducer createProducer(PomeloClient client) {
+    return client.newTransactionProducer("checkout", _ -> TransactionState.UNKNOWN);
+  }
+
+  private static Message.Builder createMessage(String key, String body) {
+    return Message.builder("orders").key(key).body(body);
+  }
+
+  private static Message createTimer(String name) {
+    return createMessage(name, name).delay(Duration.ofHours(1)).build();
+  }
+
+  private static PomeloClient openClient(LocalCluster cluster) {
+    return PomeloClient.builder().servers(cluster.getServers().split(",")).build();
+  }
+}

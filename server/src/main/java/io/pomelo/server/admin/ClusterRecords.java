@@ -1,0 +1,130 @@
+package io.pomelo.server.admin;
+
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.cluster.MessageId;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.inspection.RecordIdRanges;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.server.admin.ExcludedGroup.StoredRecord;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.server.support.Retries;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells, by original id, whether the cluster has a record of a group outside it. The record ids
+ * that the cluster's groups have issued decide that. Where they cannot, the cluster is searched.
+ */
+final class ClusterRecords {
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
+
+  private record FencedLog(RecordIdRanges recordIds, LogFork fork) {}
+
+  private final AdminClient admin;
+  private final Map<Integer, RecordIdRanges> rangesByGroupId = new HashMap<>();
+  private final Map<Integer, FencedLog> fencedLogsByGroupId = new HashMap<>();
+
+  /** Asks the leader of each of the cluster's groups. */
+  ClusterRecords(AdminClient admin, NodeConnector connector) throws IOException {
+    this.admin = admin;
+    ClusterMetadata metadata = admin.describeCluster();
+    for (GroupMetadata group : metadata.getGroups()) {
+      List<HostPort> addresses =
+          metadata.listGroupNodes(group.groupId()).stream()
+              .map(node -> HostPort.parse(node.clientAddress()))
+              .toList();
+      Retries.runWithRetries(
+          LEADER_TIMEOUT,
+          () -> {
+            try (ExcludedGroup leader =
+                ExcludedGroup.connectToLeader(connector, addresses, group.groupId())) {
+              rangesByGroupId.put(group.groupId(), leader.getContents().recordIds());
+            }
+          });
+    }
+  }
+
+  @Nullable RecordIdRanges findRanges(int groupId) {
+    return rangesByGroupId.get(groupId);
+  }
+
+  /** Adds a fenced group that the standby had copied up to {@code fork}. */
+  void addFencedLog(int groupId, RecordIdRanges recordIds, LogFork fork) {
+    fencedLogsByGroupId.put(groupId, new FencedLog(recordIds, fork));
+  }
+
+  /** Returns false if the log of the group that has issued {@code id} lacks it in the cluster. */
+  boolean mayHaveRecord(MessageId id) {
+    FencedLog origin = fencedLogsByGroupId.get(id.groupId());
+    long position = origin == null ? -1 : origin.recordIds().findPosition(id.position());
+    if (origin != null && position >= 0) {
+      return position < origin.fork().maxEndPosition();
+    }
+    RecordIdRanges ranges = rangesByGroupId.get(id.groupId());
+    return ranges == null || ranges.findPosition(id.position()) >= 0;
+  }
+
+  /** Returns whether the cluster has, or has had, a record of group {@code holderId}. */
+  boolean hasRecord(StoredRecord record, int holderId) throws IOException {
+    MessageId id = record.id();
+    FencedLog holder = fencedLogsByGroupId.get(holderId);
+    if (holder == null) {
+      // The cluster has given up the holder's shards, even if their source has had the record.
+      return record.isImported() && mayHaveRecord(id) && searchRecord(id);
+    }
+    if (record.isImported()
+        && !rangesByGroupId.containsKey(id.groupId())
+        && isShared(holder, record.found().position())) {
+      // No move from a group that has been removed can have been undone.
+      return true;
+    }
+    if (!mayHaveRecord(id)) {
+      return false;
+    }
+    FencedLog origin = fencedLogsByGroupId.get(id.groupId());
+    return (origin == null ? isIssued(id) : isShared(origin, id.position())) || searchRecord(id);
+  }
+
+  private static boolean isShared(FencedLog log, long recordId) {
+    long position = log.recordIds().findPosition(recordId);
+    return position >= 0 && position < log.fork().sharedEndPosition();
+  }
+
+  /** Returns true only if the cluster's group has certainly given {@code id} to a record. */
+  private boolean isIssued(MessageId id) {
+    RecordIdRanges ranges = rangesByGroupId.get(id.groupId());
+    long position = ranges == null ? -1 : ranges.findPosition(id.position());
+    if (ranges == null || position < 0) {
+      return false;
+    }
+    int epochIndex = ranges.findEpochIndex(id.position());
+    return epochIndex == ranges.epochs().size() - 1
+        || position < ranges.getEndPosition(epochIndex) - LogFork.MAX_EPOCH_EXCESS_BYTES;
+  }
+
+  /** Returns whether the cluster has stored {@code id}, which an earlier run has received. */
+  boolean hasSentRecord(MessageId id) throws IOException {
+    return isIssued(id) || searchRecord(id);
+  }
+
+  private boolean searchRecord(MessageId id) throws IOException {
+    try {
+      admin.getMessages().getMessage(id.toString());
+      return true;
+    } catch (PomeloException e) {
+      if (e.getErrorCode() == ErrorCode.MESSAGE_NOT_FOUND) {
+        return false;
+      }
+      throw new IOException(
+          "cannot tell whether the cluster has message %s: %s; repeat the command"
+              .formatted(id, e.getMessage()),
+          e);
+    }
+  }
+}
