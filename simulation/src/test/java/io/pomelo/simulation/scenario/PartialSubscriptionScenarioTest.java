@@ -303,7 +303,8 @@ class PartialSubscriptionScenarioTest extends PartialSubscriptionCases {
   void groupThatHasMissedADeletionAndARecreationDiscardsTheOldProgress() {
     sendToEachQueue(listBodies(0, 5));
     subscribeBriefly(ConsumerBuilder::startAtLatest);
-    Runnable restart = stopNodes(1, 2);
+    // A surviving leader would log the next join, whose member keeps the subscription there.
+    Runnable restart = stopNodes(1, 3);
     deleteInGroup(0);
     subscribeBriefly(builder -> builder);
     restart.run();
