@@ -8,6 +8,7 @@ import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
@@ -21,6 +22,7 @@ import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.ChangeSubscriptionsRequest;
 import io.pomelo.protocol.metadata.ChangeSubscriptionsRequest.Action;
 import io.pomelo.protocol.metadata.GroupStatus;
+import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.fault.UndoList;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.network.Host;
@@ -28,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -301,10 +304,31 @@ class PartialSubscriptionScenarioTest extends PartialSubscriptionCases {
 
   @Test
   void groupThatHasMissedADeletionAndARecreationDiscardsTheOldProgress() {
+    recreateSubscriptionDuringOutage(() -> stopNodes(1, 3));
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "partial-deletion-keeps-old-progress",
+      message = "could not find the following")
+  void leaderThatHasLoggedAJoinWithoutItsMajorityDiscardsTheOldProgress() {
+    recreateSubscriptionDuringOutage(
+        () -> {
+          var _ = scenario.beginMajorityOutage();
+          List<Machine> followers =
+              getGroup(1).getMachines().stream()
+                  .filter(machine -> !Scenario.getReplica(machine).isLeader())
+                  .toList();
+          List<Runnable> restarts = followers.stream().map(Scenario::stopNode).toList();
+          return () -> restarts.forEach(Runnable::run);
+        });
+  }
+
+  /** {@code outage} takes the majority from group 1, and returns what restores it. */
+  private void recreateSubscriptionDuringOutage(Supplier<Runnable> outage) {
     sendToEachQueue(listBodies(0, 5));
     subscribeBriefly(ConsumerBuilder::startAtLatest);
-    // A surviving leader would log the next join, whose member keeps the subscription there.
-    Runnable restart = stopNodes(1, 3);
+    Runnable restart = outage.get();
     deleteInGroup(0);
     subscribeBriefly(builder -> builder);
     restart.run();
