@@ -14,6 +14,7 @@ import io.pomelo.raft.state.StoredLog;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.directory.DataDirectory;
 import io.pomelo.storage.directory.NodeAssignment;
 import io.pomelo.storage.file.ChecksummedFile;
@@ -228,11 +229,16 @@ public final class NodeDirectory implements AutoCloseable {
    * below {@code topologyVersion}.
    */
   void markReleased(UUID clusterId, long topologyVersion) throws IOException {
-    releaseVersionFile.write(
-        target -> {
-          Wire.writeUuid(target, clusterId);
-          target.writeLong(topologyVersion);
-        });
+    try {
+      releaseVersionFile.write(
+          target -> {
+            Wire.writeUuid(target, clusterId);
+            target.writeLong(topologyVersion);
+          });
+    } catch (DiskFullException e) {
+      // Only the erasure frees space. An outdated plan then costs one more release.
+      LOGGER.warn("Omitting the topology version of the release: {}", e.getMessage());
+    }
     writeMarker(path, RELEASE_MARKER, fileSystem);
   }
 
