@@ -63,6 +63,11 @@ final class RemotingTopic {
     scenario.runForMs(5000);
   }
 
+  /** Only the heartbeats at a leader make a split wait for {@code split-delay}. */
+  ScriptedRemotingClient connectToLeader() {
+    return new ScriptedRemotingClient(scenario, topic.sender, scenario.awaitLeader());
+  }
+
   ScriptedRemotingClient connectToNode(int groupId, int nodeIndex) {
     Machine node = scenario.cluster.getBrokerGroups().get(groupId).getMachines().get(nodeIndex);
     return new ScriptedRemotingClient(scenario, topic.sender, node);
