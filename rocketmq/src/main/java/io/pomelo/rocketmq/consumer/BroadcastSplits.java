@@ -232,7 +232,8 @@ final class BroadcastSplits {
                             .thenApply(mayHave -> mayHave ? 0 : offset));
     return start.thenAccept(
         offset -> {
-          if (pull.isFromPushConsumer() && ancestry.inheritedEndOffset() > 0) {
+          if (offset > pull.getOffset()
+              || (pull.isFromPushConsumer() && ancestry.inheritedEndOffset() > 0)) {
             pull.deferTo(offset, Duration.ZERO);
           } else {
             pull.rewindTo(offset);

@@ -96,6 +96,10 @@ final class BroadcastStarts {
     final Map<Integer, List<EndQuery>> queriesByNumber = new HashMap<>();
 
     final Map<String, FirstPulls> pullsByGroup = new HashMap<>();
+
+    /** The count of queue numbers at each consumer's first pull. */
+    final Map<String, Integer> initialCountsByGroup = new HashMap<>();
+
     final Map<String, BroadcastSplits> splitsByGroup = new HashMap<>();
     final Set<GroupQueue> startedQueues = new HashSet<>();
     final Map<String, CompletableFuture<Set<MessageQueue>>> offsetTablesByGroup = new HashMap<>();
@@ -185,6 +189,7 @@ final class BroadcastStarts {
       pulls = new FirstPulls();
       pulls.numberCount = topic.getNumberCount();
       history.pullsByGroup.put(request.getGroup(), pulls);
+      history.initialCountsByGroup.putIfAbsent(request.getGroup(), pulls.numberCount);
     }
     int number = request.getInt("queueId", 0);
     if (!pulls.numbers.get(number)) {
@@ -287,8 +292,8 @@ final class BroadcastStarts {
     boolean isPush = pull.isFromPushConsumer() || !PullFilters.hasExpression(request);
     if (pull.getOffset() == 0) {
       // A consumer from the first offset may have had the inherited messages from the parent.
-      return isPush && ancestry.inheritedEndOffset() > 0
-          ? checkOwnOffset(history, pull)
+      return ancestry.inheritedEndOffset() > 0 && (isPush || isAutomaticLitePull(pull, tracker))
+          ? (isPush ? checkOwnOffset(history, pull) : checkOwnLitePullOffset(history, pull))
               .thenCompose(
                   isOwn -> isOwn ? CompletableFuture.allOf() : startChild(history, pull, ancestry))
           : null;
@@ -340,9 +345,16 @@ final class BroadcastStarts {
     return consumer == null
         || (consumer.isPushConsumer()
             ? FirstOffsets.startsAtEnd(consumer)
-            : pull.isLitePull()
-                && consumer.subscriptionTable().containsKey(pull.getQueue().topic().name())
-                && !tracker.hasQueriedRange(pull.getSession(), pull.getQueue()));
+            : isAutomaticLitePull(pull, tracker));
+  }
+
+  /** Returns whether a lite-pull consumer has got the queue by subscription, and sent no seek. */
+  private static boolean isAutomaticLitePull(Pull pull, OffsetTracker tracker) {
+    ConsumerData consumer = pull.getSession().findConsumer(pull.getGroup());
+    return consumer != null
+        && pull.isLitePull()
+        && consumer.subscriptionTable().containsKey(pull.getQueue().topic().name())
+        && !tracker.hasQueriedRange(pull.getSession(), pull.getQueue());
   }
 
   /** A consumer finds a queue only at a rebalance, which can be 20 s after its creation. */
@@ -485,6 +497,17 @@ final class BroadcastStarts {
                     ? ClientOffsetTable.fetchQueues(pull.getSession(), group, queue.topic())
                     : table)
         .thenApply(queues -> queues.isEmpty() || queues.contains(queue));
+  }
+
+  /** Returns false if the lite-pull consumer is certain to have no offset in the pull's queue. */
+  private static CompletableFuture<Boolean> checkOwnLitePullOffset(History history, Pull pull) {
+    LocalQueue queue = pull.getQueue();
+    int initialCount =
+        history.initialCountsByGroup.getOrDefault(pull.getGroup(), Integer.MAX_VALUE);
+    return queue.getNumber() >= initialCount
+        ? CompletableFuture.completedFuture(false)
+        : ConsumerReport.lacksOffset(pull.getSession(), pull.getGroup(), queue.toMessageQueue())
+            .thenApply(lacksOffset -> !lacksOffset);
   }
 
   /** Returns whether the consumer has no offsets in the topic's older queues. */

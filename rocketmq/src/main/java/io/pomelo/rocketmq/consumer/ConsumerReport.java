@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -94,6 +95,24 @@ record ConsumerReport(
                             entry.group(1).equals(queue.brokerName())
                                 && entry.group(3).equals(queue.topic())
                                 && COMMIT_OFFSET.matcher(entry.group(4)).find()));
+  }
+
+  /**
+   * Returns whether the consumer reports {@code queue} without an offset. It fails if the client
+   * does not answer.
+   */
+  static CompletableFuture<Boolean> lacksOffset(
+      ClientSession session, String group, MessageQueue queue) {
+    return fetchBody(session, group)
+        .thenApply(
+            body ->
+                QUEUE_ENTRY
+                    .matcher(body)
+                    .results()
+                    .anyMatch(
+                        entry ->
+                            parseQueue(entry).equals(queue)
+                                && !COMMIT_OFFSET.matcher(entry.group(4)).find()));
   }
 
   /**
@@ -200,7 +219,7 @@ record ConsumerReport(
     return offsets;
   }
 
-  private static MessageQueue parseQueue(Matcher entry) {
+  private static MessageQueue parseQueue(MatchResult entry) {
     return new MessageQueue(entry.group(3), entry.group(1), Integer.parseInt(entry.group(2)));
   }
 

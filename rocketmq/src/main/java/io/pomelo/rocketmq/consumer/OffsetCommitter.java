@@ -369,13 +369,14 @@ final class OffsetCommitter {
     List<InheritedCommit> commits = new ArrayList<>();
     for (Routed<ChildReport> routed : batch) {
       ServedOffsets.Handled handled = routed.item().handled();
+      CommitSource source = routed.item().origin().source();
       commits.add(
           new InheritedCommit(
               routed.queue().getQueueId(),
               handled.startOffset(),
               handled.endOffset(),
               handled.isFinal(),
-              routed.item().origin().source()));
+              new CommitSource(source.clientId(), source.connectionId(), handled.pullSequence())));
     }
     return sendRequest(
             groupId,

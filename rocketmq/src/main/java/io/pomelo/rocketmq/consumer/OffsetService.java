@@ -72,6 +72,7 @@ final class OffsetService {
   private final BroadcastStarts broadcastStarts;
   private final ClientOffsets clientOffsets = new ClientOffsets();
   private final RestoredOffsets restoredOffsets;
+  private final FailedQueries failedQueries;
   private Consumer<LocalQueue> resetListener = _ -> {};
 
   OffsetService(
@@ -94,10 +95,15 @@ final class OffsetService {
             sessions::requestRebalance);
     committer = tracker.getCommitter();
     restoredOffsets = new RestoredOffsets(gateway, reader, tracker);
+    failedQueries = new FailedQueries(gateway.getRuntime());
   }
 
   OffsetTracker getTracker() {
     return tracker;
+  }
+
+  FailedQueries getFailedQueries() {
+    return failedQueries;
   }
 
   RestoredOffsets getRestoredOffsets() {
@@ -246,7 +252,13 @@ final class OffsetService {
                             .formatted(QUERY_TIMEOUT.toMillis())));
               }
             });
-    return query.exceptionallyCompose(failure -> answerFailedQuery(request, session, failure));
+    return query
+        .whenComplete(
+            (_, failure) ->
+                failedQueries.recordResult(
+                    request,
+                    failure != null && !Failures.hasErrorCode(failure, ErrorCode.TOPIC_NOT_FOUND)))
+        .exceptionallyCompose(failure -> answerFailedQuery(request, session, failure));
   }
 
   /** An older client takes any error for "no offset", and then skips the queue's backlog. */

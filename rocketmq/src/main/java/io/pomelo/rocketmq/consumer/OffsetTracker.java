@@ -313,7 +313,7 @@ final class OffsetTracker {
     if (position.served == null) {
       position.served = new ServedOffsets(hashRange, pull.getOffset());
     }
-    position.served.recordPull(hashRange, pull.getOffset());
+    position.served.recordPull(hashRange, pull.getOffset(), origin.source().sequence());
     // A client commits the offsets after its last message only at a response that finds its buffer
     // empty.
     if (commitOffset >= 0
@@ -377,8 +377,7 @@ final class OffsetTracker {
       position.cursor.recordResponse(gateway.getMonotonicNanos());
       if (position.served != null && position.requestedNanos.orElse(0) == pull.getArrivalNanos()) {
         // A split since the pull's arrival has narrowed the keys of its response.
-        position.served.recordPull(
-            pull.getQueue().metadata().hashRange(), position.requestedOffset);
+        position.served.updateRun(pull.getQueue().metadata().hashRange(), position.requestedOffset);
         position.served.recordResponse(pull.getOffset(), pull.getDeliveredEndOffset());
       }
     }

@@ -163,6 +163,9 @@ final class PullService {
   private CompletableFuture<RemotingResponse> startPull(
       RemotingRequest request, ClientSession session, LocalTopic topic) {
     long number = request.getLong("queueId");
+    if (!Pull.isFromPushConsumer(request, session) && !Pull.isLitePull(request)) {
+      offsets.getFailedQueries().checkPull(request);
+    }
     // A push consumer is refused, since it would store the offset of an empty response as its own.
     if (isAnnounced(topic, number) && !Pull.isFromPushConsumer(request, session)) {
       return countWhilePending(

@@ -15,12 +15,19 @@ final class ServedOffsets {
    * The client has handled the keys in {@code hashRange} from {@code startOffset} to {@code
    * endOffset}, if {@code claim} holds.
    *
+   * @param pullSequence the sequence of the pull at {@code startOffset}. The messages count for no
+   *     reset that the client has confirmed since, because it may have handled them before that
    * @param isFinal whether it holds no further message of them
    */
   record Handled(
-      HashRange hashRange, long startOffset, long endOffset, boolean isFinal, CommitClaim claim) {
+      HashRange hashRange,
+      long startOffset,
+      long endOffset,
+      int pullSequence,
+      boolean isFinal,
+      CommitClaim claim) {
     Handled withEmptyRange() {
-      return new Handled(hashRange, startOffset, startOffset, isFinal, claim);
+      return new Handled(hashRange, startOffset, startOffset, pullSequence, isFinal, claim);
     }
 
     /** Returns the queues that have these keys in the metadata of {@code parent}. */
@@ -80,6 +87,9 @@ final class ServedOffsets {
     /** The offset after the last delivered message. */
     long deliveredEndOffset;
 
+    /** The sequence of the pull at {@link #startOffset}. */
+    int pullSequence;
+
     Run(HashRange hashRange, long offset) {
       this.hashRange = hashRange;
       startOffset = offset;
@@ -90,6 +100,7 @@ final class ServedOffsets {
 
   private Run current;
   private OwnProgress progress;
+  private int lastPullSequence;
 
   /**
    * The run that {@link #current} has continued after a split, until its final commit is stored.
@@ -101,7 +112,13 @@ final class ServedOffsets {
     progress = new OwnProgress(offset);
   }
 
-  void recordPull(HashRange hashRange, long offset) {
+  void recordPull(HashRange hashRange, long offset, int sequence) {
+    lastPullSequence = sequence;
+    updateRun(hashRange, offset);
+  }
+
+  /** Notes that the latest pull, at {@code offset}, reads the keys in {@code hashRange}. */
+  void updateRun(HashRange hashRange, long offset) {
     boolean isContinuation = offset == current.endOffset;
     if (!isContinuation || !hashRange.equals(current.hashRange)) {
       beforeSplit = isContinuation && hashRange.end() < current.hashRange.end() ? current : null;
@@ -109,6 +126,9 @@ final class ServedOffsets {
     }
     if (!isContinuation) {
       progress = new OwnProgress(offset);
+    }
+    if (current.startOffset == current.endOffset) {
+      current.pullSequence = lastPullSequence;
     }
   }
 
@@ -156,6 +176,7 @@ final class ServedOffsets {
         new HashRange(firstHash, run.hashRange.end()),
         run.startOffset,
         isComplete ? run.endOffset : offset,
+        run.pullSequence,
         isComplete && beforeSplit != null,
         new CommitClaim(progress, offset, Math.min(offset, run.deliveredEndOffset)));
   }

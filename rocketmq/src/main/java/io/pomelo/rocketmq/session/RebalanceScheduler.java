@@ -20,6 +20,8 @@ import java.util.stream.Collectors;
  * <p>Members get an {@linkplain AnnouncedQueues announced} split's route at different times, and
  * each divides the queues of its own route, which can leave a queue without a member. Their
  * rebalances are therefore suspended until the split, unless the group needs one for another cause.
+ * The withdrawal of an announcement changes the route again, and suspends them for {@code
+ * split-delay}.
  */
 final class RebalanceScheduler {
   private static final int NOTIFY_CONSUMER_IDS_CHANGED = 40;
@@ -40,6 +42,10 @@ final class RebalanceScheduler {
   private final Set<String> groupsToNotify = new HashSet<>();
   private final Set<String> suspendedGroups = new HashSet<>();
   private final Map<String, Long> requestNanosByGroup = new HashMap<>();
+
+  /** When all members have the route without a withdrawn announcement. */
+  private final Map<String, Long> resumptionNanosByGroup = new HashMap<>();
+
   private ClusterMetadata checkedMetadata = ClusterMetadata.EMPTY;
 
   /** {@code consumersByGroup} is a live view. */
@@ -57,6 +63,7 @@ final class RebalanceScheduler {
 
   void requestRebalance(String group) {
     suspendedGroups.remove(group);
+    resumptionNanosByGroup.remove(group);
     requestNanosByGroup.put(group, gateway.getMonotonicNanos());
     metadataCheck.ensureScheduled();
     if (groupsToNotify.add(group)) {
@@ -91,6 +98,11 @@ final class RebalanceScheduler {
     if (checkedMetadata.getVersion() != previous.getVersion()) {
       consumersByGroup.forEach((group, members) -> checkGroup(group, members, previous));
     }
+    resumptionNanosByGroup.entrySet().stream()
+        .filter(entry -> nowNanos - entry.getValue() >= 0)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::requestRebalance);
     if (consumersByGroup.isEmpty()) {
       checkedMetadata = ClusterMetadata.EMPTY;
     }
@@ -104,14 +116,23 @@ final class RebalanceScheduler {
             .collect(Collectors.toSet());
     Predicate<String> wasPending = topic -> AnnouncedQueues.isSplitPending(previous, topic);
     Predicate<String> isPending = topic -> AnnouncedQueues.isSplitPending(checkedMetadata, topic);
-    if (topics.stream()
-        .anyMatch(wasPending.and(isPending.negate().or(topic -> hasNewQueues(previous, topic))))) {
+    Predicate<String> isSplitOrDeleted =
+        topic -> checkedMetadata.findTopic(topic) == null || hasNewQueues(previous, topic);
+    if (topics.stream().anyMatch(wasPending.and(isSplitOrDeleted))) {
       requestRebalance(group);
-    } else if (topics.stream().anyMatch(isPending.and(wasPending.negate()))
-        && members.size() > 1
-        && members.stream().allMatch(member -> member.getConsumer(group).isClustering())
-        && !requestNanosByGroup.containsKey(group)) {
-      suspendedGroups.add(group);
+    } else if (topics.stream().anyMatch(topic -> wasPending.test(topic) != isPending.test(topic))) {
+      if (members.size() > 1
+          && members.stream().allMatch(member -> member.getConsumer(group).isClustering())
+          && !requestNanosByGroup.containsKey(group)) {
+        suspendedGroups.add(group);
+      }
+      if (topics.stream().anyMatch(isPending)) {
+        resumptionNanosByGroup.remove(group);
+      } else {
+        resumptionNanosByGroup.put(
+            group,
+            gateway.getMonotonicNanos() + AnnouncedQueues.getSplitDelay(checkedMetadata).toNanos());
+      }
     }
   }
 

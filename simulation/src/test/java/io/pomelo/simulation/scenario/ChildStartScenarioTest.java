@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.client.ConsumerGroupAdmin;
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.ResolvePullRequest.ConsumerKind;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
@@ -32,13 +31,11 @@ class ChildStartScenarioTest {
   private Subscriber subscriber;
 
   @Test
-  @ExpectedFailure(bug = "remoting-parent-commit-undoes-child-reset", message = "after its reset")
   void outdatedCommitInTheParentKeepsAResetOfTheTopic() {
     checkResetOfChild(Set.of(PARENT, CHILD));
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-parent-commit-undoes-child-reset", message = "after its reset")
   void commitInTheParentKeepsAResetOfTheChild() {
     checkResetOfChild(Set.of(CHILD));
   }
@@ -57,7 +54,6 @@ class ChildStartScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-announced-queue-replays-history", message = "without an offset")
   void pullConsumerGetsNoOffsetInAnAnnouncedQueue() {
     CompletableFuture<?> split = failQueryOfAnnouncedChild(RemotingHeader.VERSION_5_5_1);
 
@@ -73,7 +69,6 @@ class ChildStartScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-announced-queue-replays-history", message = "without an offset")
   void splitBetweenAFailedQueryAndAPullOnANewConnectionReplaysNothing() {
     topic.scenario.awaitResult(failQueryOfAnnouncedChild(RemotingHeader.VERSION_4_9_5));
     client = topic.connectToLeader();
@@ -82,7 +77,6 @@ class ChildStartScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-broadcast-lite-pull-replays-child", message = "child's start")
   void runningBroadcastLitePullConsumerFromTheFirstOffsetRepeatsNothing() {
     startConsumer(ConsumerKind.LITE_PULL, "BROADCASTING");
     client.pullMessages(subscriber, PARENT, 0, MESSAGE_COUNT);
@@ -92,7 +86,6 @@ class ChildStartScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-broadcast-lite-pull-replays-child", message = "child's start")
   void restartedBroadcastLitePullConsumerStartsTheChildAtItsOffsetInTheParent() {
     restartAfterSplit(NO_OFFSET);
 

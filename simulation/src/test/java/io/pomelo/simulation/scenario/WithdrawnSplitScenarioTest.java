@@ -2,7 +2,6 @@ package io.pomelo.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.ResolvePullRequest.ConsumerKind;
 import io.pomelo.protocol.metadata.AnnouncedQueues;
 import io.pomelo.protocol.metadata.ClusterSetting;
@@ -23,12 +22,12 @@ class WithdrawnSplitScenarioTest {
       CLIENT_IDS.stream().map(_ -> topic.connectToLeader()).toList();
 
   @Test
-  @ExpectedFailure(bug = "remoting-interrupted-split-delays-timers", message = "routes differ")
   void membersKeepTheirQueuesUntilAllHaveTheRouteWithoutTheAnnouncedQueues() {
     topic.scenario.changeSetting(ClusterSetting.SPLIT_DELAY, "35s");
     runWithHeartbeats(5);
     ScriptedClient operator = new ScriptedClient(topic.scenario);
-    var _ = operator.client.newAdminClient().getGrowth().raiseQueueCountAsync(RemotingTopic.NAME, 4);
+    var _ =
+        operator.client.newAdminClient().getGrowth().raiseQueueCountAsync(RemotingTopic.NAME, 4);
     runWithHeartbeats(5);
     operator.machine.crashProcess();
     assertThat(isSplitPending()).isTrue();
