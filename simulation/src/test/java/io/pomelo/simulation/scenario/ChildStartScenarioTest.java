@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.client.ConsumerGroupAdmin;
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.ResolvePullRequest.ConsumerKind;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
@@ -90,6 +91,15 @@ class ChildStartScenarioTest {
     restartAfterSplit(NO_OFFSET);
 
     assertThat(startChildAtZero(16)).as("child's start").isEqualTo(16);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "remoting-broadcast-lite-pull-replays-child", message = "child's start")
+  void restartedBroadcastLitePullConsumerThatReportsNoOffsetsRepeatsNothing() {
+    startConsumer(ConsumerKind.LITE_PULL, "BROADCASTING");
+    topic.raiseQueueCount(2);
+
+    assertThat(startChildAtZero(MESSAGE_COUNT)).as("child's start").isEqualTo(MESSAGE_COUNT);
   }
 
   @Test
