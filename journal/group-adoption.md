@@ -49,7 +49,7 @@ by original id, and list the exceptions. `ClusterRecords` decides it.
 
 A topic or subscription is deleted, and not unshipped, if the fenced group had it before the first metadata update of its unshipped log.
 
-Costs, not measured: a rejoin reads the whole prefix of each moved queue, and a promoted group's whole log. It also sends consumed messages again. An adoption searches the cluster for each moved record that it may have.
+Costs, not measured: a rejoin reads the whole prefix of each moved queue. It also sends consumed messages again. An adoption searches the cluster for each moved record that it may have.
 
 Not covered: a repeated command sends plain messages again. An adoption starts at the backlog, so it omits what all consumer groups had consumed. Stock clients' recalls of attempts are not repeated.
 

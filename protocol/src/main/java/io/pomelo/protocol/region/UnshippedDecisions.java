@@ -9,8 +9,9 @@ import java.util.List;
 
 /**
  * The response to READ_UNSHIPPED_DECISIONS, whose body is the i64 position at which the two
- * regions' logs fork, the i64 position to read from, and the i32 group id. It has what a fenced
- * group logged after the fork about records that both regions may have, in log order.
+ * regions' logs fork, the i64 position to read from, which is 0 for the first page, and the i32
+ * group id. It has what a fenced group logged after the fork about records that both regions may
+ * have, in log order.
  *
  * @param firstPosition beyond the requested one if the log no longer has that
  * @param nextPosition -1 at the end of the log

@@ -55,6 +55,24 @@ public final class ReplicaExport {
     }
   }
 
+  /**
+   * Returns the start of an entry within about one segment before {@code position}, or the log's
+   * start if that is later.
+   */
+  public long findEntryStart(long position) {
+    long lowIndex = log.getStart().index();
+    long highIndex = log.getLast().index();
+    while (lowIndex < highIndex) {
+      long middleIndex = (lowIndex + highIndex + 1) >>> 1;
+      if (log.findPoint(middleIndex).endPosition() <= position) {
+        lowIndex = middleIndex;
+      } else {
+        highIndex = middleIndex - 1;
+      }
+    }
+    return log.findPoint(lowIndex).endPosition();
+  }
+
   /** Reads from {@code position}, which is the start of a committed entry. */
   public void readEntries(long position, ReadCallback callback) {
     log.readEntries(position, MAX_LOG_READ_BYTES, callback);

@@ -72,7 +72,7 @@ final class DecisionReplay {
     boolean isComplete = true;
     long metadataVersion = -1;
     try (NodeSession session = leader.openSession(REQUEST_TIMEOUT)) {
-      for (long position = fork.entryPosition(); position >= 0; ) {
+      for (long position = 0; position >= 0; ) {
         long requestedPosition = position;
         UnshippedDecisions page =
             UnshippedDecisions.decode(

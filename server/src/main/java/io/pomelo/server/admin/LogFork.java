@@ -8,9 +8,8 @@ import java.util.List;
  *
  * @param sharedEndPosition the cluster has every record below this position
  * @param maxEndPosition the cluster has no record from this position on
- * @param entryPosition the start of an entry, at most {@code sharedEndPosition}
  */
-record LogFork(long sharedEndPosition, long maxEndPosition, long entryPosition) {
+record LogFork(long sharedEndPosition, long maxEndPosition) {
   /**
    * A leader's first entries precede its epoch, so they extend the previous one by ids that a lost
    * record may have had. They have no records, and each has about 100 bytes.
@@ -18,7 +17,7 @@ record LogFork(long sharedEndPosition, long maxEndPosition, long entryPosition) 
   static final int MAX_EPOCH_EXCESS_BYTES = 4096;
 
   static LogFork ofEntry(long position) {
-    return new LogFork(position, position, position);
+    return new LogFork(position, position);
   }
 
   /**
@@ -46,8 +45,8 @@ record LogFork(long sharedEndPosition, long maxEndPosition, long entryPosition) 
         return ofEntry(position);
       }
     }
-    long entryPosition = shippedPosition <= maxEnd ? shippedPosition : 0;
+    long minEnd = Math.min(maxEnd, minClusterEnd);
     return new LogFork(
-        Math.max(entryPosition, Math.min(maxEnd, minClusterEnd)), maxEnd, entryPosition);
+        shippedPosition <= maxEnd ? Math.max(shippedPosition, minEnd) : minEnd, maxEnd);
   }
 }

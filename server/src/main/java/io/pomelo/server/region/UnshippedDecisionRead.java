@@ -48,8 +48,12 @@ final class UnshippedDecisionRead implements ReadCallback {
     this.request = request;
     this.leader = leader;
     forkPosition = request.decodeBody(body, ByteBuf::readLong);
+    long position = request.decodeBody(body, ByteBuf::readLong);
+    // The fork may be inside an entry.
     firstPosition =
-        Math.max(request.decodeBody(body, ByteBuf::readLong), leader.getStatus().startPosition());
+        Math.max(
+            position == 0 ? leader.getExport().findEntryStart(forkPosition) : position,
+            leader.getStatus().startPosition());
     if (!body.isReadable()) {
       // Release 0.4.0 expects another response.
       throw new PomeloException(

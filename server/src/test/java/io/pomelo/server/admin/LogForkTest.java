@@ -33,7 +33,7 @@ class LogForkTest {
     assertThat(
             LogFork.findFork(
                 createLog(150_000, 8_000_000), CLUSTER, FAILOVER_POSITION, List.of(-1L)))
-        .isEqualTo(new LogFork(FAILOVER_POSITION, FAILOVER_POSITION + 300, FAILOVER_POSITION));
+        .isEqualTo(new LogFork(FAILOVER_POSITION, FAILOVER_POSITION + 300));
   }
 
   @Test
@@ -44,7 +44,7 @@ class LogForkTest {
                 CLUSTER,
                 FAILOVER_POSITION,
                 List.of(FAILOVER_POSITION)))
-        .isEqualTo(new LogFork(20_000, 20_000, 0));
+        .isEqualTo(new LogFork(20_000, 20_000));
   }
 
   @Test
