@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -84,17 +85,13 @@ record ConsumerReport(
    */
   static CompletableFuture<Boolean> hasOffsetOnBroker(
       ClientSession session, String group, MessageQueue queue) {
-    return fetchBody(session, group)
-        .thenApply(
-            body ->
-                QUEUE_ENTRY
-                    .matcher(body)
-                    .results()
-                    .anyMatch(
-                        entry ->
-                            entry.group(1).equals(queue.brokerName())
-                                && entry.group(3).equals(queue.topic())
-                                && COMMIT_OFFSET.matcher(entry.group(4)).find()));
+    return hasQueueEntry(
+        session,
+        group,
+        entry ->
+            entry.group(1).equals(queue.brokerName())
+                && entry.group(3).equals(queue.topic())
+                && COMMIT_OFFSET.matcher(entry.group(4)).find());
   }
 
   /**
@@ -103,16 +100,16 @@ record ConsumerReport(
    */
   static CompletableFuture<Boolean> lacksOffset(
       ClientSession session, String group, MessageQueue queue) {
+    return hasQueueEntry(
+        session,
+        group,
+        entry -> parseQueue(entry).equals(queue) && !COMMIT_OFFSET.matcher(entry.group(4)).find());
+  }
+
+  private static CompletableFuture<Boolean> hasQueueEntry(
+      ClientSession session, String group, Predicate<MatchResult> condition) {
     return fetchBody(session, group)
-        .thenApply(
-            body ->
-                QUEUE_ENTRY
-                    .matcher(body)
-                    .results()
-                    .anyMatch(
-                        entry ->
-                            parseQueue(entry).equals(queue)
-                                && !COMMIT_OFFSET.matcher(entry.group(4)).find()));
+        .thenApply(body -> QUEUE_ENTRY.matcher(body).results().anyMatch(condition));
   }
 
   /**
