@@ -1,5 +1,14 @@
 package io.pomelo.integration;
 
+import io.pomelo.server.admin.UpgradeFinalization;
+import io.pomelo.server.admin.RegionView;
+import io.pomelo.server.admin.NodeConnector;
+import io.pomelo.server.admin.ClusterHealth;
+import io.pomelo.server.admin.ClusterView;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.protocol.ExpectedFailure;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -73,6 +82,24 @@ class ReleasedRegionsTest {
         "--object-store=file:" + directory.resolve("objects"));
 
     assertContents(upgradeRegions().openFirstRegion(), BACKUP_EVENT_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "finalize-stops-old-standby", message = "Expecting code to raise a throwable")
+  void finalizationIsRefusedWhileTheStandbyMayRunAnEarlierRelease() throws Exception {
+    LocalCluster primary = new LocalRegions(clusterDirectory, /* detached= */ false).openFirstRegion();
+    primary.startNodes();
+    List<HostPort> servers = List.of(primary.getConfigs().getFirst().clientAddress());
+    ClusterView view = ClusterView.fetchView(NodeConnector.UNSECURED, servers);
+    String standbyAddress =
+        RegionView.fetchView(NodeConnector.UNSECURED, servers).plan().getStandby().nodes().getFirst().clientAddress();
+
+    assertThatThrownBy(() -> UpgradeFinalization.prepareFinalization(view))
+        .hasMessageContainingAll("standby", standbyAddress);
+    assertThat(ClusterHealth.evaluateRegions(view, servers).warnings())
+        .filteredOn(warning -> warning.warning().equals("upgrade_not_finalized"))
+        .singleElement()
+        .satisfies(warning -> assertThat(warning.message()).contains(standbyAddress));
   }
 
   private LocalRegions upgradeRegions() throws Exception {

@@ -1,5 +1,7 @@
 package io.pomelo.simulation.scenario;
 
+import io.pomelo.protocol.ExpectedFailure;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.protocol.FormatVersion;
@@ -140,6 +142,49 @@ class RegionPlanScenarioTest {
         .contains("group 1", "pomelo cluster standby failover");
 
     operator.removeStandby();
+    operator.checkRegions();
+  }
+
+  @ParameterizedTest(name = "node is fenced before it stops: {0}")
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bug = "node-unfenced-after-failover-back", message = "the region of epoch 6 serves")
+  void nodeThatMissesARejoinAndAFailoverBackRebuilds(boolean isFencedFirst) throws IOException {
+    RegionOperator operator = new RegionOperator(SEED, FormatVersion.CURRENT);
+    Scenario scenario = operator.scenario;
+    SecondRegion regions = operator.regions;
+    List<Machine> east = regions.getPrimary();
+    List<Machine> west = regions.getStandby();
+    ScriptedTopic topic = new ScriptedTopic(scenario, "unshipped", 1);
+    regions.awaitStandby();
+    Runnable healLinks = SecondRegion.blockLinks(east, west);
+    topic.sendBodies(ScriptedTopic.listBodies(0, 20));
+    topic.sender.machine.crashProcess();
+    scenario.runForMs(2000);
+    List<Runnable> starts = new ArrayList<>(east.stream().map(Scenario::stopNode).toList());
+    healLinks.run();
+    regions.startFailover();
+    regions.awaitPrimary();
+    operator.sendMessages();
+    if (isFencedFirst) {
+      starts.get(2).run();
+      scenario.runForMs(3000);
+      assertThat(regions.fetchReport(east.get(2)).isFenced()).isTrue();
+      starts.set(2, Scenario.stopNode(east.get(2)));
+    }
+    starts.get(0).run();
+    starts.get(1).run();
+    scenario.runForMs(3000);
+    regions.endFence();
+    scenario.runForMs(10_000);
+    west.forEach(Scenario::stopNode);
+    regions.startFailover();
+    scenario.runForMs(5000);
+
+    starts.get(2).run();
+
+    regions.awaitPrimary();
+    assertThat(east.get(2).getDisk().getFileSystem().listNames(Disk.DATA_DIRECTORY))
+        .contains("broker.discarded-1");
     operator.checkRegions();
   }
 }

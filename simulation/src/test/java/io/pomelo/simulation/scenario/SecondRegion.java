@@ -272,6 +272,14 @@ final class SecondRegion {
         .anyMatch(replica -> replica.getRegion().getEpoch().number() > epoch);
   }
 
+  /** Ends the old primary's fence, as the last step of a rejoin does. */
+  void endFence() {
+    repeatRequest(
+        FrameType.CHANGE_REGIONS,
+        new ChangeRegionsRequest(Action.END_FENCE, epoch, List.of()),
+        () -> findBroker(getStandby().getFirst()).filter(replica -> replica.getRegion().isFollowingPrimary()).isPresent());
+  }
+
   void startFailover() {
     startFailover(getStandby());
   }
@@ -288,7 +296,7 @@ final class SecondRegion {
             new Region(
                 region.stream()
                     .filter(this::isInTopology)
-                    .map(member -> fetchReport(member).node())
+                    .map(member -> member.findInstance().isPresent() ? fetchReport(member).node() : plan.getRegion(isSecond).findNode(member.getConfig().nodeId()).orElseThrow())
                     .toList(),
                 plan.getRegion(isSecond).controllerNodeIds()),
             RestoreGeneration.computeNextValue(

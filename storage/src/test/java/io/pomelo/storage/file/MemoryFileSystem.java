@@ -1,5 +1,7 @@
 package io.pomelo.storage.file;
 
+import java.util.function.UnaryOperator;
+import java.nio.file.FileAlreadyExistsException;
 import io.pomelo.storage.DiskFullException;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A deterministic file system for crash tests. A power loss keeps any subset of the unsynced
  * sectors and directory changes, so writes are dropped, torn and reordered. Directories themselves
- * are created and deleted durably.
+ * are created, renamed and deleted durably.
  */
 public final class MemoryFileSystem implements FileSystem {
   /** The calls that a {@link FaultInjector} observes. */
@@ -196,11 +198,38 @@ public final class MemoryFileSystem implements FileSystem {
       throw new IllegalArgumentException(
           source + " and " + target + " are in different directories");
     }
+    if (directories.contains(source)) {
+      renameDirectory(source, target);
+      return;
+    }
     MemoryFile file = getFile(source);
     files.remove(source);
     MemoryFile replaced = files.put(target, file);
     usedBytes -= replaced == null ? 0 : replaced.getSize();
     unsyncedChanges.add(new DirectoryChange(source.getParent(), file, target));
+  }
+
+  private void renameDirectory(Path source, Path target) throws IOException {
+    if (exists(target)) {
+      throw new FileAlreadyExistsException(target.toString());
+    }
+    UnaryOperator<Path> mapPath =
+        path -> path.startsWith(source) ? target.resolve(source.relativize(path)) : path;
+    for (Map<Path, MemoryFile> filesByPath : List.of(files, durableFiles)) {
+      for (Path path : List.copyOf(filesByPath.keySet())) {
+        filesByPath.put(mapPath.apply(path), filesByPath.remove(path));
+      }
+    }
+    List<Path> newDirectories = directories.stream().map(mapPath).toList();
+    directories.clear();
+    directories.addAll(newDirectories);
+    durablePathsByInode.replaceAll((_, path) -> mapPath.apply(path));
+    unsyncedChanges.replaceAll(
+        change ->
+            new DirectoryChange(
+                mapPath.apply(change.directory()),
+                change.file(),
+                change.newPath() == null ? null : mapPath.apply(change.newPath())));
   }
 
   @Override
