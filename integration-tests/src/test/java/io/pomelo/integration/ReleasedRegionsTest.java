@@ -1,25 +1,24 @@
 package io.pomelo.integration;
 
-import io.pomelo.server.admin.UpgradeFinalization;
-import io.pomelo.server.admin.RegionView;
-import io.pomelo.server.admin.NodeConnector;
-import io.pomelo.server.admin.ClusterHealth;
-import io.pomelo.server.admin.ClusterView;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.pomelo.server.config.HostPort;
-import io.pomelo.protocol.ExpectedFailure;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.pomelo.client.PomeloClient;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.server.admin.ClusterHealth;
+import io.pomelo.server.admin.ClusterView;
+import io.pomelo.server.admin.NodeConnector;
 import io.pomelo.server.admin.NodeState;
+import io.pomelo.server.admin.RegionView;
+import io.pomelo.server.admin.UpgradeFinalization;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalRegions;
+import io.pomelo.server.config.HostPort;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,14 +84,19 @@ class ReleasedRegionsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "finalize-stops-old-standby", message = "Expecting code to raise a throwable")
   void finalizationIsRefusedWhileTheStandbyMayRunAnEarlierRelease() throws Exception {
-    LocalCluster primary = new LocalRegions(clusterDirectory, /* detached= */ false).openFirstRegion();
+    LocalCluster primary =
+        new LocalRegions(clusterDirectory, /* detached= */ false).openFirstRegion();
     primary.startNodes();
     List<HostPort> servers = List.of(primary.getConfigs().getFirst().clientAddress());
     ClusterView view = ClusterView.fetchView(NodeConnector.UNSECURED, servers);
     String standbyAddress =
-        RegionView.fetchView(NodeConnector.UNSECURED, servers).plan().getStandby().nodes().getFirst().clientAddress();
+        RegionView.fetchView(NodeConnector.UNSECURED, servers)
+            .plan()
+            .getStandby()
+            .nodes()
+            .getFirst()
+            .clientAddress();
 
     assertThatThrownBy(() -> UpgradeFinalization.prepareFinalization(view))
         .hasMessageContainingAll("standby", standbyAddress);

@@ -41,19 +41,25 @@ public record ClusterHealth(
    * many other issues, and then the nodes in order.
    */
   public static ClusterHealth evaluateView(ClusterView view) {
-    return evaluateView(view, Map.of());
+    return evaluateView(view, Map.of(), Optional.empty());
   }
 
   /**
    * Like {@link #evaluateView(ClusterView)}, but queries the standby region if a group has no
-   * leader. {@code servers} are those from which {@code view} was fetched.
+   * leader, or an upgrade is not finalized. {@code servers} are those from which {@code view} was
+   * fetched.
    */
   public static ClusterHealth evaluateRegions(ClusterView view, Collection<HostPort> servers) {
-    return evaluateView(view, FailoverAdvice.fetchAdvice(view, servers));
+    return evaluateView(
+        view,
+        FailoverAdvice.fetchAdvice(view, servers),
+        UpgradeFinalization.fetchStandbyAdvice(view));
   }
 
   private static ClusterHealth evaluateView(
-      ClusterView view, Map<Integer, String> failoverAdviceByGroupId) {
+      ClusterView view,
+      Map<Integer, String> failoverAdviceByGroupId,
+      Optional<String> standbyUpgradeAdvice) {
     List<NodeMetadata> nodes = view.plan().topology().nodes();
     List<Integer> groupIds =
         nodes.stream()
@@ -106,7 +112,7 @@ public record ClusterHealth(
         groupIds.size(),
         causes,
         Stream.of(
-                UpgradeFinalization.listWarnings(view),
+                UpgradeFinalization.listWarnings(view, standbyUpgradeAdvice),
                 VolumeWarnings.listWarnings(view),
                 listOrphanedReplicas(view))
             .flatMap(List::stream)

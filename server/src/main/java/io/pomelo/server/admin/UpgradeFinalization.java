@@ -1,14 +1,18 @@
 package io.pomelo.server.admin;
 
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.support.Retries;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 
 /** Raises the format version of a cluster whose nodes all run this release. */
 public final class UpgradeFinalization {
@@ -36,8 +40,11 @@ public final class UpgradeFinalization {
     }
   }
 
-  /** Checks, without changing anything, that every member of a group runs this release. */
-  public static UpgradeFinalization prepareFinalization(ClusterView view) {
+  /**
+   * Checks, without changing anything, that every member of a group and every node of the standby
+   * region runs this release.
+   */
+  public static UpgradeFinalization prepareFinalization(ClusterView view) throws IOException {
     List<Integer> silentIds =
         view.plan().topology().listBrokerNodes().stream()
             .map(NodeMetadata::nodeId)
@@ -55,7 +62,51 @@ public final class UpgradeFinalization {
           "nodes %s run a release without format version %d; upgrade them first"
               .formatted(outdatedIds, FormatVersion.CURRENT));
     }
-    return new UpgradeFinalization(view);
+    UpgradeFinalization finalization = new UpgradeFinalization(view);
+    Optional<String> standbyStep =
+        finalization.isFinished() ? Optional.empty() : fetchStandbyStep(view);
+    if (standbyStep.isPresent()) {
+      throw NodeReplacement.newRefusal(
+          "a standby node without format version %d would stop; first %s"
+              .formatted(FormatVersion.CURRENT, standbyStep.get()));
+    }
+    return finalization;
+  }
+
+  /** Returns what the operator must do in the standby region, which applies the same logs. */
+  private static Optional<String> fetchStandbyStep(ClusterView view) throws IOException {
+    List<HostPort> servers =
+        view.plan().topology().nodes().stream()
+            .filter(node -> view.reports().containsKey(node.nodeId()))
+            .map(node -> HostPort.parse(node.clientAddress()))
+            .toList();
+    List<HostPort> addresses =
+        RegionView.listAddresses(
+            RegionView.fetchView(view.connector(), servers).plan().getStandby());
+    Map<HostPort, NodeStatus> statuses = view.connector().fetchStatuses(addresses);
+    List<HostPort> silentAddresses =
+        addresses.stream().filter(address -> !statuses.containsKey(address)).toList();
+    if (!silentAddresses.isEmpty()) {
+      return Optional.of(
+          "start the standby region's nodes at %s with this release (or run 'pomelo cluster standby remove' if the region is lost)"
+              .formatted(silentAddresses));
+    }
+    List<HostPort> outdatedAddresses =
+        addresses.stream()
+            .filter(address -> isOutdated(Objects.requireNonNull(statuses.get(address))))
+            .toList();
+    return outdatedAddresses.isEmpty()
+        ? Optional.empty()
+        : Optional.of("upgrade the standby region's nodes at " + outdatedAddresses);
+  }
+
+  /** As {@link #fetchStandbyStep}, for a health check, which a failed query must not end. */
+  static Optional<String> fetchStandbyAdvice(ClusterView view) {
+    try {
+      return isPending(view) ? fetchStandbyStep(view) : Optional.empty();
+    } catch (IOException | PomeloException _) {
+      return Optional.of("upgrade the standby region, if there is one");
+    }
   }
 
   /** Returns whether every node reports that its group has this release's version. */
@@ -101,34 +152,41 @@ public final class UpgradeFinalization {
   }
 
   /** A replica that replays its log has an early version, so only the leaders count. */
-  static List<ClusterHealth.Warning> listWarnings(ClusterView view) {
-    boolean isPending =
-        view.plan().topology().groups().stream()
+  private static boolean isPending(ClusterView view) {
+    return listOutdatedNodeIds(view).size() < view.reports().size()
+        && view.plan().topology().groups().stream()
             .flatMap(group -> view.findLeader(group.groupId()).stream())
             .anyMatch(
                 leader -> view.getVersion(leader).groupFormatVersion() < FormatVersion.CURRENT);
-    List<Integer> outdatedIds = listOutdatedNodeIds(view);
-    if (!isPending || outdatedIds.size() == view.reports().size()) {
+  }
+
+  static List<ClusterHealth.Warning> listWarnings(
+      ClusterView view, Optional<String> standbyAdvice) {
+    if (!isPending(view)) {
       return List.of();
     }
+    List<Integer> outdatedIds = listOutdatedNodeIds(view);
     return List.of(
         new ClusterHealth.Warning(
             "upgrade_not_finalized",
             outdatedIds,
-            "The cluster can still be rolled back, and lacks the features of format version %d; %srun 'pomelo cluster finalize-upgrade'"
+            "The cluster can still be rolled back, and lacks the features of format version %d; %s%srun 'pomelo cluster finalize-upgrade'"
                 .formatted(
                     FormatVersion.CURRENT,
+                    standbyAdvice.map(advice -> advice + ", and then ").orElse(""),
                     outdatedIds.isEmpty() ? "" : "upgrade nodes " + outdatedIds + ", and then ")));
   }
 
   private static List<Integer> listOutdatedNodeIds(ClusterView view) {
     return view.reports().entrySet().stream()
-        .filter(
-            report ->
-                report.getValue().status().version().maxFormatVersion() < FormatVersion.CURRENT)
+        .filter(report -> isOutdated(report.getValue().status()))
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
+  }
+
+  private static boolean isOutdated(NodeStatus node) {
+    return node.version().maxFormatVersion() < FormatVersion.CURRENT;
   }
 
   private static List<Integer> listUnfinishedNodeIds(ClusterView view) {
