@@ -28,7 +28,7 @@ Four bugs had one cause: a node acted on a region plan that lacked something. Th
 ## What the random seeds cover
 
 `RegionSeedsTest` draws ten steps for each seed from `standby add`, `remove`, `switchover` and `failover`, `add-group`, rebuilt nodes, a node that misses a switchover, and link failures.
-The steps run one after the other, with sends to every group in between. `rejoin` is not among them, because the simulated file system cannot rename a directory.
+The steps run one after the other, with sends to every group in between. `rejoin` is not among them.
 
 Of the 12 default seeds, 4 fail if every replica follows a failover, 2 if the leader does not compare its plan, and 2 if a removal ignores an unfinished switchover. With the fixes, 40 seeds pass.
 

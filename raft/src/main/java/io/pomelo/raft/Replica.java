@@ -606,6 +606,11 @@ public final class Replica<M extends StateMachine> implements AutoCloseable {
         samples);
   }
 
+  /** Returns whether the replica ignores a leader whose log diverges from its own. */
+  public boolean isDivergedFromLeader() {
+    return !isLeader() && !node.getDivergenceDetector().describeDivergences().isEmpty();
+  }
+
   /** Adds the replica's current problems to {@code issues}. */
   public void collectHealthIssues(List<HealthIssue> issues) {
     new ReplicaDiagnosis(

@@ -8,6 +8,7 @@ import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.GroupMetadata;
@@ -113,6 +114,7 @@ public final class RegionAgent {
     // Until the publication, a plan with this region's nodes is an earlier translation. A fenced
     // region may have changed its nodes after the last revision that the failover knew.
     if (region.nodes().isEmpty()
+        || isUnlistedFencedMember(plan.topology())
         || ((store.isPrimary() || store.isFenced())
             && status.isBrokerPublished()
             && region.isPublishedIn(plan.topology()))) {
@@ -128,13 +130,21 @@ public final class RegionAgent {
         new Topology(topology.version(), topology.nodes(), groups, topology.controllerNodeIds()));
   }
 
+  /** The region plan may list a successor's nodes, which a fenced node must not take for peers. */
+  private boolean isUnlistedFencedMember(Topology topology) {
+    String address = host.getDescriptor().clientAddress();
+    return store.isFenced()
+        && !store.isListed()
+        && topology.nodes().stream().anyMatch(node -> node.clientAddress().equals(address));
+  }
+
   /**
    * Returns {@code plan} with the primary's nodes, so that a command which asks here goes there.
    */
   public BootstrapPlan describePrimary(BootstrapPlan plan) {
-    return store.isPrimary()
+    return store.isPrimary() && !store.isFenced()
         ? translatePlan(plan)
-        : plan.withTopology(store.getRemoteRegion().translateTopology(plan.topology()));
+        : plan.withTopology(store.getPlan().getPrimary().translateTopology(plan.topology()));
   }
 
   /** Returns the nodes of the other region, with their remote ids. */
@@ -247,7 +257,9 @@ public final class RegionAgent {
         joinStandby(plan, exchange.bootstrapPlan());
       }
     } else if (known.clusterId().equals(exchange.clusterId())) {
-      if (plan != null) {
+      if (plan != null && mayBeOfOriginalCluster(plan, known.topology())) {
+        gossip.queryAllNodes();
+      } else if (plan != null) {
         store.adoptPlan(plan);
       }
     } else if (exchange.clusterId() != null) {
@@ -255,6 +267,19 @@ public final class RegionAgent {
           ErrorCode.CLUSTER_MISMATCH,
           "the node belongs to cluster " + known.clusterId() + ", not " + exchange.clusterId());
     }
+  }
+
+  /**
+   * A restored cluster has the original's id, and may have addresses that its plan lists. So a node
+   * with another restore generation takes its first plan only from the nodes of its own topology. A
+   * standby replica's topology names the other region.
+   */
+  private boolean mayBeOfOriginalCluster(RegionPlan plan, Topology topology) {
+    long generation = RestoreGeneration.getGeneration(topology.version());
+    return store.getChangeCount() == 0
+        && !isStandbyReplica()
+        && generation != 0
+        && generation != RestoreGeneration.getGeneration(plan.failoverTerm());
   }
 
   /** The region's file comes first, so the node never runs as a member of the primary. */
@@ -310,6 +335,13 @@ public final class RegionAgent {
 
   private void driveReplica(Replica<?> replica, int groupId) {
     RegionRole role = replica.getRegion();
+    if (store.mayHaveMissedRejoin()
+        && store.isListed()
+        && replica.isDivergedFromLeader()
+        && replica.describeLog().last().term() < store.getPlan().failoverTerm()) {
+      LOGGER.warn("The region has rejoined without this node, whose log has the fenced history");
+      store.resumeFence();
+    }
     if (store.isFenced()) {
       role.fenceReplica();
       return;

@@ -174,7 +174,7 @@ final class RegionGossip {
     }
     boolean isRemote = RemoteNodeIds.isRemote(peerId);
     if (report.clusterId() == null) {
-      if (isRemote && store.isPrimary() && !hasSentBootstrapPlan) {
+      if (isRemote && store.isPrimary() && !store.isFenced() && !hasSentBootstrapPlan) {
         sendRequest(peerId, store.getPlan(), host.getPlan());
       }
       return;

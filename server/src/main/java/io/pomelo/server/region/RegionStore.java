@@ -24,27 +24,39 @@ public final class RegionStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(RegionStore.class);
   private static final FileFormat FORMAT = new FileFormat("PRGN", 1);
 
+  /** The fewest epochs that a failover to the other region and a failover back take. */
+  private static final long FAILOVER_ROUND_TRIP_EPOCH_COUNT = 5;
+
   /**
    * @param isSecond whether the node belongs to the plan's second region
    * @param isFenced whether a failover has left the replicas with another history
+   * @param mayHaveMissedRejoin whether the region may have rejoined without this node, before the
+   *     latest failover returned to it
    */
-  private record State(RegionPlan plan, boolean isSecond, boolean isFenced) implements Encodable {
+  private record State(
+      RegionPlan plan, boolean isSecond, boolean isFenced, boolean mayHaveMissedRejoin)
+      implements Encodable {
     @Override
     public void encode(ByteBuf target) {
       plan.encode(target.writeBoolean(isSecond).writeBoolean(isFenced));
+      target.writeBoolean(mayHaveMissedRejoin);
     }
 
     static State decode(ByteBuf source) {
       boolean isSecond = source.readBoolean();
       boolean isFenced = source.readBoolean();
-      return new State(RegionPlan.decode(source), isSecond, isFenced);
+      return new State(
+          RegionPlan.decode(source),
+          isSecond,
+          isFenced,
+          source.isReadable() && source.readBoolean());
     }
   }
 
   private final String clientAddress;
   private final ChecksummedFile file;
   private final WriteQueue writes;
-  private State state = new State(RegionPlan.NONE, false, false);
+  private State state = new State(RegionPlan.NONE, false, false, false);
   private int runningWriteCount;
   private long changeCount;
 
@@ -106,13 +118,31 @@ public final class RegionStore {
 
   /** Returns whether the data of the fenced replicas has been delivered, and that is on disk. */
   boolean isDiscardDue() {
-    return isFenced() && !getPlan().isStandbyFenced() && isListed() && runningWriteCount == 0;
+    return isFenced()
+        && (isPrimary() || !getPlan().isStandbyFenced())
+        && isListed()
+        && runningWriteCount == 0;
   }
 
   /** Records that the fenced replicas have been set aside. Blocks. */
   void endFence() throws IOException {
-    state = new State(getPlan(), state.isSecond(), /* isFenced= */ false);
+    state =
+        new State(
+            getPlan(), state.isSecond(), /* isFenced= */ false, /* mayHaveMissedRejoin= */ false);
     file.write(state);
+  }
+
+  boolean mayHaveMissedRejoin() {
+    return state.mayHaveMissedRejoin();
+  }
+
+  /** Restores the fence of a rejoin that the node has missed, which makes the discard due. */
+  void resumeFence() {
+    state =
+        new State(
+            getPlan(), state.isSecond(), /* isFenced= */ true, /* mayHaveMissedRejoin= */ false);
+    changeCount++;
+    saveState();
   }
 
   /** Merges {@code received} into the plan, and returns whether that has changed it. */
@@ -125,10 +155,14 @@ public final class RegionStore {
     if (!tryMergePlan(received, isOwnRegion)) {
       return false;
     }
+    saveState();
+    return true;
+  }
+
+  private void saveState() {
     State saved = state;
     runningWriteCount++;
     writes.submitTask(() -> file.write(saved), () -> runningWriteCount--);
-    return true;
   }
 
   /** As {@link #adoptPlan}, for a node that has no replicas yet. Blocks. */
@@ -146,6 +180,7 @@ public final class RegionStore {
     RegionPlan plan = known.mergePlan(received);
     boolean isSecond = state.isSecond();
     boolean isFenced = state.isFenced();
+    boolean mayHaveMissedRejoin = state.mayHaveMissedRejoin();
     if (changeCount == 0) {
       isSecond = isOwnRegion.test(plan.second());
       if (!isSecond && !isOwnRegion.test(plan.first())) {
@@ -153,10 +188,23 @@ public final class RegionStore {
       }
       isFenced = plan.isStandbyFenced() && isSecond != plan.isSecondPrimary();
     } else if (plan.version().failoverEpoch() > known.version().failoverEpoch()) {
-      isFenced = isSecond != (plan.version().failoverEpoch() % 2 != 0);
+      // A third region may have replaced this one, and has the same parity.
+      isFenced =
+          isSecond != (plan.version().failoverEpoch() % 2 != 0)
+              || !isListedIn(plan.getRegion(isSecond));
+      mayHaveMissedRejoin = !isFenced && mayFollowRejoin(plan);
     }
-    state = new State(plan, isSecond, isFenced);
+    state = new State(plan, isSecond, isFenced, mayHaveMissedRejoin);
     changeCount++;
     return true;
+  }
+
+  /** A failover back without a rejoin keeps the earlier fence's term, and this region's logs. */
+  private boolean mayFollowRejoin(RegionPlan next) {
+    if (isFenced()) {
+      return !next.isStandbyFenced() || next.fenceTerm() != getPlan().fenceTerm();
+    }
+    return next.version().failoverEpoch() - getPlan().getEpoch() >= FAILOVER_ROUND_TRIP_EPOCH_COUNT
+        && (!next.isStandbyFenced() || next.fenceTerm() == next.failoverTerm());
   }
 }

@@ -3,7 +3,6 @@ package io.pomelo.server.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.node.BootstrapPlan;
@@ -46,7 +45,6 @@ class RegionHistoryTest {
 
   @ParameterizedTest(name = "the original has failed over: {0}")
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "old-region-disables-restored-cluster", message = "the adopted plan")
   void restoredClusterIgnoresThePlanOfTheOriginal(boolean hasFailedOver) throws IOException {
     beginRestoreGeneration();
     Region original = createStoppedRegion();
@@ -91,7 +89,6 @@ class RegionHistoryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "region-unfenced-after-two-failovers", message = "the fence")
   void regionIsFencedAfterAFailoverToItsSuccessor() throws IOException {
     Region west = createStoppedRegion();
     Region north = createStoppedRegion();

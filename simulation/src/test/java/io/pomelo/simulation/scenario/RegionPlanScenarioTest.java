@@ -1,7 +1,5 @@
 package io.pomelo.simulation.scenario;
 
-import io.pomelo.protocol.ExpectedFailure;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.protocol.FormatVersion;
@@ -10,6 +8,7 @@ import io.pomelo.server.config.NodeConfig;
 import io.pomelo.simulation.cluster.Disk;
 import io.pomelo.simulation.cluster.Machine;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -147,7 +146,6 @@ class RegionPlanScenarioTest {
 
   @ParameterizedTest(name = "node is fenced before it stops: {0}")
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "node-unfenced-after-failover-back", message = "the region of epoch 6 serves")
   void nodeThatMissesARejoinAndAFailoverBackRebuilds(boolean isFencedFirst) throws IOException {
     RegionOperator operator = new RegionOperator(SEED, FormatVersion.CURRENT);
     Scenario scenario = operator.scenario;

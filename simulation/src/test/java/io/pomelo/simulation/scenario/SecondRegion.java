@@ -277,7 +277,10 @@ final class SecondRegion {
     repeatRequest(
         FrameType.CHANGE_REGIONS,
         new ChangeRegionsRequest(Action.END_FENCE, epoch, List.of()),
-        () -> findBroker(getStandby().getFirst()).filter(replica -> replica.getRegion().isFollowingPrimary()).isPresent());
+        () ->
+            findBroker(getStandby().getFirst())
+                .filter(replica -> replica.getRegion().isFollowingPrimary())
+                .isPresent());
   }
 
   void startFailover() {
@@ -296,7 +299,13 @@ final class SecondRegion {
             new Region(
                 region.stream()
                     .filter(this::isInTopology)
-                    .map(member -> member.findInstance().isPresent() ? fetchReport(member).node() : plan.getRegion(isSecond).findNode(member.getConfig().nodeId()).orElseThrow())
+                    .map(
+                        member ->
+                            member.findInstance().isPresent()
+                                ? fetchReport(member).node()
+                                : plan.getRegion(isSecond)
+                                    .findNode(member.getConfig().nodeId())
+                                    .orElseThrow())
                     .toList(),
                 plan.getRegion(isSecond).controllerNodeIds()),
             RestoreGeneration.computeNextValue(
