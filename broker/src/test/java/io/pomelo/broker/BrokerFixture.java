@@ -97,7 +97,7 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
     this(options, groupId, metadata, FormatVersion.CURRENT, null);
   }
 
-  BrokerFixture(
+  public BrokerFixture(
       BrokerOptions options,
       int groupId,
       ClusterMetadata metadata,

@@ -13,6 +13,7 @@ import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.broker.history.PageReader;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.LeaveGroupRequest;
 import io.pomelo.protocol.consumer.OffsetRange;
@@ -40,6 +41,7 @@ import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.record.RecordOrigin;
 import io.pomelo.raft.machine.LocalReplicatedLog;
 import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.object.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -107,6 +109,12 @@ final class MoveCluster implements AutoCloseable {
 
   /** Without shards, the metadata is that of release 0.3, and {@link #sealQueues} changes it. */
   MoveCluster(int queueCount, BrokerOptions options, boolean hasShards) {
+    this(queueCount, options, hasShards, null);
+  }
+
+  /** With {@code objectStore}, the history of a moved queue stays in its source. */
+  MoveCluster(
+      int queueCount, BrokerOptions options, boolean hasShards, @Nullable ObjectStore objectStore) {
     published =
         ClusterMetadata.createInitial(
             new UUID(1, 1),
@@ -118,7 +126,7 @@ final class MoveCluster implements AutoCloseable {
                 .toList(),
             List.of(0));
     for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
-      groups.add(new BrokerFixture(options, groupId, published));
+      groups.add(new BrokerFixture(options, groupId, published, FormatVersion.CURRENT, objectStore));
     }
     if (hasShards) {
       enableShards();

@@ -1,0 +1,6 @@
+# With an object store, restoring a move's source stalled the moved queues
+
+- **Found by:** an independent model that tested the object store.
+- **Symptom:** Readers of the intact target stopped at the end of the source's backup, without an error.
+- **Cause:** Readers wait until the copier logs a loss. For history that stays in its source, it probed only the first offset, and a restore loses the last ones.
+- **Test:** `RewoundMoveTest`.
