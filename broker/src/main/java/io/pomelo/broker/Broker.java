@@ -170,7 +170,7 @@ public final class Broker implements StateMachine, RequestHandler {
             new HistoryClient(context, this::getMetadata));
     ShardOwnership ownership = new ShardOwnership(checkpoint);
     OwnerSearches ownerSearches =
-        new OwnerSearches(context, ownership, () -> getMetadata().getTopology());
+        new OwnerSearches(context, ownership, this::getMetadata);
     timers =
         new TimerService(
             context, checkpoint, queues, timerBodies, this::findRollback, ownerSearches);

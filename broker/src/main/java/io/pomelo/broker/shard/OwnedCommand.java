@@ -87,12 +87,7 @@ public final class OwnedCommand {
                 .filter(
                     index ->
                         results.get(index) == unknownResult
-                            && searches
-                                .getOwnership()
-                                .mayHaveMoved(
-                                    context
-                                        .recordIds()
-                                        .toPosition(itemFinder.apply(index).recordId())))
+                            && searches.mayHaveMoved(itemFinder.apply(index).recordId()))
                 .boxed()
                 .toList();
     if (indexes.isEmpty()) {

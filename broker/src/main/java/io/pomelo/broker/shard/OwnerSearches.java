@@ -2,9 +2,11 @@ package io.pomelo.broker.shard;
 
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.RecordIds;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.move.OwnerRequest;
 import io.pomelo.protocol.move.OwnerResponse;
@@ -27,20 +29,38 @@ public final class OwnerSearches implements BrokerComponent {
 
   private final BrokerContext context;
   private final ShardOwnership ownership;
+  private final Supplier<ClusterMetadata> metadata;
   private final Supplier<Topology> topology;
   private final ArrayDeque<OwnerSearch> waitingSearches = new ArrayDeque<>();
   private final List<OwnerSearch> runningSearches = new ArrayList<>();
   private int itemCount;
 
   public OwnerSearches(
-      BrokerContext context, ShardOwnership ownership, Supplier<Topology> topology) {
+      BrokerContext context, ShardOwnership ownership, Supplier<ClusterMetadata> metadata) {
     this.context = context;
     this.ownership = ownership;
-    this.topology = topology;
+    this.metadata = metadata;
+    topology = () -> metadata.get().getTopology();
   }
 
   public ShardOwnership getOwnership() {
     return ownership;
+  }
+
+  /** Returns whether the record with this group's id {@code recordId} may have been handed over. */
+  public boolean mayHaveMoved(long recordId) {
+    return ownership.mayHaveMoved(context.recordIds().toPosition(recordId))
+        || mayHaveMovedInLostLog(recordId);
+  }
+
+  /**
+   * Returns whether the record has no position, because a restore, promotion or failover has lost
+   * it, while a move's target may still have it.
+   */
+  public boolean mayHaveMovedInLostLog(long recordId) {
+    return context.recordIds().toPosition(recordId) == RecordIds.NO_POSITION
+        && metadata.get().getShards().shards().stream()
+            .anyMatch(shard -> shard.formerGroupIds().contains(context.groupId()));
   }
 
   /**

@@ -37,6 +37,7 @@ final class CancellationHandler {
   private final ScheduleStore store;
   private final HeldTimers heldTimers;
   private final HandleVerifier verifier;
+  private final OwnerSearches searches;
   private final ShardOwnership ownership;
   private final MovedCancellations movedCancellations;
 
@@ -54,8 +55,8 @@ final class CancellationHandler {
       LongUnaryOperator rollbackFinder,
       TimerMoves moves,
       OwnerSearches searches) {
+    this.searches = searches;
     ownership = searches.getOwnership();
-
     this.context = context;
     this.queues = queues;
     this.store = store;
@@ -100,8 +101,8 @@ final class CancellationHandler {
                 .selectScope(Privilege.PRODUCE, cancellation.topics()));
     if (local.timers().isEmpty()) {
       request.sendResponse(new CancelTimersResponse(List.of()));
-    } else if (local.timers().stream()
-        .noneMatch(timer -> ownership.mayHaveMoved(timer.position()))) {
+    } else if (cancellation.timers().stream()
+        .noneMatch(timer -> searches.mayHaveMoved(timer.position()))) {
       cancelTimers(
           request,
           local,

@@ -26,6 +26,7 @@ final class MovedDecisions implements OwnedCommand.Handler {
   }
 
   private final BrokerContext context;
+  private final OwnerSearches searches;
   private final ShardOwnership ownership;
   private final LocalDecider decider;
   private final OwnedCommand ownedCommand;
@@ -33,6 +34,7 @@ final class MovedDecisions implements OwnedCommand.Handler {
   MovedDecisions(BrokerContext context, OwnerSearches searches, LocalDecider decider) {
     this.context = context;
     this.decider = decider;
+    this.searches = searches;
     ownership = searches.getOwnership();
     ownedCommand =
         new OwnedCommand(
@@ -46,6 +48,30 @@ final class MovedDecisions implements OwnedCommand.Handler {
         .dispatcher()
         .registerLeaderHandler(
             FrameType.DECIDE_MOVED_TRANSACTIONS, OwnerRequest::decode, this::handleMoved);
+  }
+
+  /**
+   * Passes a request to all groups if it has an id that only another group can know, and returns
+   * whether it has done so. A command of positions would lose that id.
+   */
+  boolean tryForwardRequest(Request request, DecideTransactionsRequest decide) {
+    if (decide.decisions().stream()
+        .noneMatch(decision -> searches.mayHaveMovedInLostLog(decision.position()))) {
+      return false;
+    }
+    if (context.proposer().checkLeadership(request)) {
+      handleMoved(
+          request,
+          new OwnerRequest(
+              context.groupId(),
+              decide.decisions().stream()
+                  .map(
+                      decision ->
+                          OwnerRequest.Item.ofDecision(decision.position(), decision.commit()))
+                  .toList(),
+              decide.producerGroups()));
+    }
+    return true;
   }
 
   /**

@@ -426,6 +426,9 @@ public final class TransactionService implements BrokerComponent {
   }
 
   private void handleDecisions(Request request, DecideTransactionsRequest decide) {
+    if (movedDecisions.tryForwardRequest(request, decide)) {
+      return;
+    }
     NamePatterns producerGroups =
         request
             .connection()

@@ -52,7 +52,6 @@ class RewoundMoveTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "region-move-leaves-undecidable-transactions", message = "TRANSACTION_NOT_FOUND")
   void sourceForwardsTheDecisionOfATransactionThatItHasLost() {
     long backupPosition = createBackup(0);
     GlobalRecordId transaction = client.prepareTransaction("a", "committed", NOT_DELAYED);
@@ -65,7 +64,6 @@ class RewoundMoveTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "region-move-leaves-undecidable-transactions", message = "TIMER_NOT_FOUND")
   void sourceForwardsTheCancellationOfATimerThatItHasLost() {
     long backupPosition = createBackup(0);
     long dueMs = cluster.getWallTimeMs() + 60_000;
