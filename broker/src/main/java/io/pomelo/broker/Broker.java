@@ -169,8 +169,7 @@ public final class Broker implements StateMachine, RequestHandler {
             relocations,
             new HistoryClient(context, this::getMetadata));
     ShardOwnership ownership = new ShardOwnership(checkpoint);
-    OwnerSearches ownerSearches =
-        new OwnerSearches(context, ownership, this::getMetadata);
+    OwnerSearches ownerSearches = new OwnerSearches(context, ownership, this::getMetadata);
     timers =
         new TimerService(
             context, checkpoint, queues, timerBodies, this::findRollback, ownerSearches);

@@ -13,11 +13,14 @@ import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.Shard;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.Topology;
+import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.IndexPart;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -63,6 +66,13 @@ final class HistoryCopier {
   private final BooleanSupplier isBusy;
   private final BooleanSupplier hasArchive;
   private final List<Lane> lanes = new ArrayList<>();
+
+  /** The sources that have lost the end of their history. Only a copy of the rest logs that gap. */
+  private final Set<HistorySource> truncatedSources = new HashSet<>();
+
+  /** A loss is rarely that of one queue, so this many checks follow it without a pause. */
+  private int urgentCheckCount;
+
   private int lastQueueId = QueueTable.NO_QUEUE;
   private long nextReadNanos;
   private long lastPollMs;
@@ -96,6 +106,7 @@ final class HistoryCopier {
   void poll() {
     if (queues.getIndexStore().listRemoteQueueIds().isEmpty()) {
       yieldedMs = 0;
+      truncatedSources.clear();
       return;
     }
     long nowMs = context.clock().getMonotonicMs();
@@ -116,7 +127,7 @@ final class HistoryCopier {
 
   /**
    * With an object store, history takes no disk space in its source. It is copied only when a group
-   * through which it is read is being removed.
+   * through which it is read is being removed, or its source has lost a part of it.
    */
   private boolean staysInSource(int queueId, HistorySource source) {
     TopicMetadata topic = queues.findTopic(queueId);
@@ -124,7 +135,7 @@ final class HistoryCopier {
         topic == null || !hasArchive.getAsBoolean()
             ? null
             : topic.findQueue(context.groupId(), queueId);
-    if (queue == null) {
+    if (queue == null || truncatedSources.contains(source)) {
       return false;
     }
     Topology topology = queues.getMetadata().getTopology();
@@ -188,7 +199,9 @@ final class HistoryCopier {
         return;
       }
       isCheckingOnly = staysInSource(queueId, remote.source());
-      if (isCheckingOnly || isPaused() || !mayShareIndex(queueId, remote)) {
+      if (isCheckingOnly) {
+        checkLastOffset(remote);
+      } else if (isPaused() || !mayShareIndex(queueId, remote)) {
         readPage(remote);
       } else if (lanes.stream()
           // Otherwise two lanes would copy the same page for two siblings.
@@ -200,6 +213,29 @@ final class HistoryCopier {
 
     private boolean hasPageInFlight() {
       return isReading || context.dispatcher().getCommandPosition() < commandPosition;
+    }
+
+    private void checkLastOffset(IndexPart.Remote remote) {
+      isReading = true;
+      sharedGroupId = NO_GROUP;
+      IndexEntries entry = new IndexEntries(1);
+      entry.reset(remote.endOffset() - 1);
+      client.readEntries(
+          remote.source(),
+          1,
+          /* needsRoutingHashes= */ false,
+          entry,
+          () -> readPage(remote),
+          failure -> {
+            isReading = false;
+            if (failure instanceof HistoryLostException) {
+              truncatedSources.add(remote.source());
+              urgentCheckCount = queues.getIndexStore().listRemoteQueueIds().size();
+              context.requestPoll();
+            } else {
+              pauseLane();
+            }
+          });
     }
 
     private void readSharedPage(IndexPart.Remote remote) {
@@ -247,6 +283,10 @@ final class HistoryCopier {
 
     private void pauseLane() {
       queueId = QueueTable.NO_QUEUE;
+      if (isCheckingOnly && urgentCheckCount > 0) {
+        urgentCheckCount--;
+        return;
+      }
       retryAtMs =
           context.clock().getMonotonicMs()
               + (isCheckingOnly ? LOSS_CHECK_INTERVAL_MS : RETRY_INTERVAL_MS);

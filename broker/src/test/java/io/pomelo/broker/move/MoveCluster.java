@@ -126,7 +126,8 @@ final class MoveCluster implements AutoCloseable {
                 .toList(),
             List.of(0));
     for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
-      groups.add(new BrokerFixture(options, groupId, published, FormatVersion.CURRENT, objectStore));
+      groups.add(
+          new BrokerFixture(options, groupId, published, FormatVersion.CURRENT, objectStore));
     }
     if (hasShards) {
       enableShards();

@@ -34,7 +34,9 @@ class RewoundMoveTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "archive-promoted-target-deletes-source-history", message = "could not find")
+  @ExpectedFailure(
+      bug = "archive-promoted-target-deletes-source-history",
+      message = "could not find")
   void targetThatHasLostTheMoveReadsTheHistoryOfTheSource() {
     sendMessages(0, 40);
     List<MoveCluster.Delivery> expected = cluster.readDeliveries();
@@ -80,7 +82,6 @@ class RewoundMoveTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "archive-restored-source-stalls-moved-queues", message = "no longer has that history")
   void historyWhoseEndTheSourceHasLostBecomesAGap() {
     List<String> retained = sendMessages(0, 20);
     long backupPosition = createBackup(0);
