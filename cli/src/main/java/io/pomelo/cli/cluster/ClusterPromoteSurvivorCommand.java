@@ -7,6 +7,7 @@ import io.pomelo.cli.common.OutputOption;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.server.admin.ClusterView;
+import io.pomelo.server.admin.LostMoveCheck;
 import io.pomelo.server.admin.SurvivorPromotion;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.layout.ClusterDirectory;
@@ -89,7 +90,12 @@ final class ClusterPromoteSurvivorCommand implements Callable<Integer> {
         .anyMatch(survivor -> survivor.groupId() == ClusterView.CONTROLLER)) {
       checkNoGroupDropped(view.plan().topology());
     }
-    promotion.getSurvivors().forEach(survivor -> output.getErr().println(survivor.describeLoss()));
+    for (SurvivorPromotion.Survivor survivor : promotion.getSurvivors()) {
+      output.getErr().println(survivor.describeLoss());
+      if (survivor.groupId() != ClusterView.CONTROLLER) {
+        LostMoveCheck.describeLoss(view, survivor).ifPresent(output.getErr()::println);
+      }
+    }
     force.requireConfirmation(
         "The lost nodes must never run on their old data again. Accept this loss?");
     output.getErr().println("Waiting for a second copy of the data...");

@@ -88,6 +88,12 @@ final class ClusterRestoreCommand implements Callable<Integer> {
           "Restore although uploaded objects are missing. Readers stop at their messages.")
   private boolean allowsMissingObjects;
 
+  @Option(
+      names = "--accept-lost-moves",
+      description =
+          "Restore a group although it loses what shards have brought it since the backup.")
+  private boolean acceptsLostMoves;
+
   @Override
   public Integer call() throws IOException {
     ClusterRestore restore = backup.verifyBackup(budgets.getSettings());
@@ -166,6 +172,7 @@ final class ClusterRestoreCommand implements Callable<Integer> {
                         "If the backed-up cluster still runs, it may delete the backup's objects after "
                             + end
                             + ", until the restored cluster has started."));
+    restore.setAcceptsLostMoves(acceptsLostMoves);
     BackupSummary summary = restore.getSummary();
     output
         .getErr()

@@ -3,7 +3,9 @@ package io.pomelo.server.backup;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.protocol.metadata.ShardTable;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.storage.archive.Manifest;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param archives by group id, the encoded {@link Manifest} of those objects, in Base64
  * @param objectsKeptUntilMs until when the cluster keeps the objects that the backup refers to;
  *     null if it refers to none, and {@link #WHILE_BACKUP_EXISTS} if it has holds
+ * @param shards the encoded {@link ShardTable} just before the cut, in Base64; null up to release
+ *     0.4.0
  */
 public record BackupManifest(
     long timeMs,
@@ -35,7 +39,8 @@ public record BackupManifest(
     List<GroupCopy> groups,
     @Nullable Boolean secured,
     @Nullable Long objectsKeptUntilMs,
-    @Nullable Map<Integer, String> archives) {
+    @Nullable Map<Integer, String> archives,
+    @Nullable String shards) {
   public static final long WHILE_BACKUP_EXISTS = Long.MAX_VALUE;
 
   /** Whole entries, from the one after {@code previous} up to {@code last}. */
@@ -56,14 +61,21 @@ public record BackupManifest(
   public record GroupCopy(
       int groupId, int nodeId, long stateId, List<StateFile> files, List<LogChunk> log) {}
 
-  static String encodePlan(BootstrapPlan plan) {
+  static String encodeBase64(Encodable value) {
     ByteBuf buffer = Unpooled.buffer();
-    plan.encode(buffer);
+    value.encode(buffer);
     return Base64.getEncoder().encodeToString(ByteBufUtil.getBytes(buffer));
   }
 
   public BootstrapPlan decodePlan() {
     return BootstrapPlan.decode(Unpooled.wrappedBuffer(Base64.getDecoder().decode(plan)));
+  }
+
+  /** Returns the empty table if the backup has not recorded one. */
+  public ShardTable decodeShards() {
+    return shards == null
+        ? ShardTable.EMPTY
+        : ShardTable.decode(Unpooled.wrappedBuffer(Base64.getDecoder().decode(shards)));
   }
 
   Map<Integer, Manifest> decodeArchives() {

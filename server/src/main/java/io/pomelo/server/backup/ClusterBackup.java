@@ -6,8 +6,10 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.ShardTable;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.server.admin.ClusterView;
+import io.pomelo.server.admin.LostMoveCheck;
 import io.pomelo.server.admin.RemoteReplica;
 import io.pomelo.server.backup.BackupManifest.GroupCopy;
 import io.pomelo.server.support.ConcurrentTasks;
@@ -53,6 +55,7 @@ public final class ClusterBackup {
   private final Map<Integer, Long> endPositionsByGroupId = new ConcurrentHashMap<>();
   private final Set<Integer> failedNodeIds = ConcurrentHashMap.newKeySet();
   private BootstrapPlan plan;
+  private ShardTable shards = ShardTable.EMPTY;
   private long timeMs;
   private @Nullable Duration historyDuration;
   private final Map<Integer, String> archivesByGroupId = new ConcurrentSkipListMap<>();
@@ -165,11 +168,12 @@ public final class ClusterBackup {
     BackupManifest manifest =
         new BackupManifest(
             timeMs,
-            BackupManifest.encodePlan(plan),
+            BackupManifest.encodeBase64(plan),
             List.copyOf(copies.values()),
             cluster.connector().isSecured(),
             findObjectsKeptUntilMs(),
-            archivesByGroupId);
+            archivesByGroupId,
+            BackupManifest.encodeBase64(shards));
     int number = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
     directory.writeManifest(number, manifest);
     BackupObjects objects = directory.findObjects();
@@ -217,6 +221,7 @@ public final class ClusterBackup {
   private void readEndPositions(List<GroupCopier> groups) throws IOException {
     // The sources may otherwise delete entries while the attempts fail.
     ConcurrentTasks.runForEach(groups, GroupCopier::copyNewEntries);
+    shards = LostMoveCheck.fetchShards(cluster.fetchCurrentGroup(ClusterView.CONTROLLER));
     timeMs = System.currentTimeMillis();
     plan = fetchPlan();
     endPositionsByGroupId.putAll(cut.readPositions());

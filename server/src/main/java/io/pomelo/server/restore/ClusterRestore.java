@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.ShardTable;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.raft.Replica;
@@ -14,6 +15,7 @@ import io.pomelo.server.NodeDirectory;
 import io.pomelo.server.ReplicaFactory;
 import io.pomelo.server.ReplicaLimits;
 import io.pomelo.server.admin.ClusterView;
+import io.pomelo.server.admin.LostMoveCheck;
 import io.pomelo.server.backup.BackupDirectory;
 import io.pomelo.server.backup.BackupManifest;
 import io.pomelo.server.backup.BackupObjects;
@@ -56,6 +58,7 @@ public final class ClusterRestore {
   private final BackupDirectory backup;
   private final int number;
   private final BackupManifest manifest;
+  private boolean acceptsLostMoves;
 
   private ClusterRestore(BackupDirectory backup, int number) throws IOException {
     this.backup = backup;
@@ -149,6 +152,11 @@ public final class ClusterRestore {
         Math.max(0, topology.nodes().getLast().nodeId() + 1 - (lastGroupId + 1) * replicaCount));
   }
 
+  /** Permits the restore of a group that has received shards since the backup, beside others. */
+  public void setAcceptsLostMoves(boolean acceptsLostMoves) {
+    this.acceptsLostMoves = acceptsLostMoves;
+  }
+
   /**
    * Restores the nodes of {@code cluster} that match {@code filter}, and returns them.
    *
@@ -229,6 +237,9 @@ public final class ClusterRestore {
       checkRunningNodes(cluster, view, otherNodes);
       if (isControllerIntact) {
         checkStillInCluster(view, selected);
+      }
+      if (!acceptsLostMoves) {
+        checkNoMoveLost(view, selected);
       }
       plan = reconcileWithRunningNodes(view, backupPlan, selected, otherNodes);
     }
@@ -329,6 +340,28 @@ public final class ClusterRestore {
       throw new ConfigurationException(
           "groups %s of %s were added after the backup, and the restored cluster may lack them and their messages; start a node of another group that knows them, or name them in --abandon-groups"
               .formatted(groupIds, cluster.path()));
+    }
+  }
+
+  /** The running cluster keeps the moves, and their sources have dropped what they handed over. */
+  private void checkNoMoveLost(ClusterView view, List<NodeConfig> selected) throws IOException {
+    ShardTable current = LostMoveCheck.fetchShards(view);
+    ShardTable earlier = manifest.decodeShards();
+    List<String> losses =
+        selected.stream()
+            .map(NodeConfig::groupId)
+            .distinct()
+            .flatMap(groupId -> LostMoveCheck.describeLoss(groupId, earlier, current).stream())
+            .toList();
+    if (!losses.isEmpty()) {
+      throw new ConfigurationException(
+          "backup %d %s. %s Select a later backup, or stop all nodes and restore the whole cluster, or pass --accept-lost-moves"
+              .formatted(
+                  number,
+                  manifest.shards() == null
+                      ? "does not record the owners of shards"
+                      : "precedes moves of the running cluster",
+                  String.join(" ", losses)));
     }
   }
 

@@ -72,6 +72,24 @@ class PartialRestoreTest {
   }
 
   @Test
+  void restoreRefusesAGroupThatHasReceivedAShardSinceTheBackup() throws IOException {
+    cluster.startCluster(1);
+    cluster.createTopic("orders");
+    cluster.addGroup();
+    takeBackup();
+    try (PomeloClient client = cluster.openClient()) {
+      client.newAdminClient().getGrowth().startRebalance();
+    }
+    InProcessCluster.awaitAssertion(
+        () ->
+            assertThat(LostMoveCheck.fetchShards(cluster.fetchView(0)).listLaterOwners(0))
+                .containsExactly(1));
+
+    assertThatThrownBy(() -> restoreGroup(1))
+        .hasMessageContainingAll("Group 1 may lack the moves", "--accept-lost-moves");
+  }
+
+  @Test
   void secondRestoreOfAGroupPublishesItsAddresses() throws IOException {
     cluster.startCluster(2);
     takeBackup();

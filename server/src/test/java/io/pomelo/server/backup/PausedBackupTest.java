@@ -102,7 +102,8 @@ class PausedBackupTest {
       GroupCopy copy = new GroupCopy(0, 0, 0, List.of(file), List.of());
       directory.writeManifest(
           number,
-          new BackupManifest(0, BackupManifest.encodePlan(plan), List.of(copy), false, null, null));
+          new BackupManifest(
+              0, BackupManifest.encodeBase64(plan), List.of(copy), false, null, null, null));
       directory.pruneBackups(1, plan);
     }
   }
