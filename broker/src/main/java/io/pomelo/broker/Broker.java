@@ -74,6 +74,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 
@@ -312,7 +313,11 @@ public final class Broker implements StateMachine, RequestHandler {
   /** Replicates an update from the controller, if this replica leads. */
   public void proposeMetadataUpdate(MetadataUpdate update) {
     if (log.isLeader() && migration.admitUpdate(update)) {
-      queues.proposeMetadataUpdate(update);
+      if (queues.getConfirmation().isPending() || moves.publishesLostHandover(update)) {
+        history.getRecovery().proposeUpdate(update);
+      } else {
+        queues.proposeMetadataUpdate(update);
+      }
     }
   }
 
@@ -409,8 +414,10 @@ public final class Broker implements StateMachine, RequestHandler {
     }
     queues.getExclusion().checkNotExcluded();
     // A restored controller may have to copy this group's metadata before it can confirm it, and
-    // another restored group may wait for the outcome of a move.
-    if (request.type() != FrameType.GET_METADATA && request.type() != FrameType.DECIDE_MOVE) {
+    // another restored group may wait for the outcome or the history of a move.
+    if (request.type() != FrameType.GET_METADATA
+        && request.type() != FrameType.DECIDE_MOVE
+        && request.type() != FrameType.LIST_RETAINED_HISTORY) {
       queues.getConfirmation().checkConfirmed();
     }
     dispatcher.handleRequest(request, body);
@@ -512,7 +519,9 @@ public final class Broker implements StateMachine, RequestHandler {
   }
 
   private List<NodeMetadata> listNodes(int groupId) {
-    ClusterMetadata metadata = getMetadata();
+    ClusterMetadata metadata =
+        Objects.requireNonNullElseGet(
+            history.getRecovery().findWithheldMetadata(), this::getMetadata);
     return groupId == GroupRequests.CONTROLLER
         ? metadata.getControllerNodeIds().stream()
             .flatMap(nodeId -> Stream.ofNullable(metadata.findNode(nodeId)))

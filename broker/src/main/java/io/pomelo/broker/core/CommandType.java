@@ -128,6 +128,9 @@ public final class CommandType {
   /** The body is a SharedPage, and the HistorySource of each member. It needs format version 5. */
   public static final int IMPORT_SHARED_HISTORY = 155;
 
+  /** The body is a ResumedHistories, and a MetadataUpdate. It needs format version 5. */
+  public static final int RESUME_MOVED_QUEUES = 159;
+
   /** The body is a list of a HistoryId, the first offset to keep, and its visible position. */
   public static final int RELEASE_HISTORY = 116;
 

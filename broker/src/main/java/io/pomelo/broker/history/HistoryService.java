@@ -12,6 +12,7 @@ import io.pomelo.protocol.history.MessagePage;
 import io.pomelo.protocol.history.SharedPage;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.record.RecordOrigin;
 import io.pomelo.storage.index.IndexEditor.SharedImport;
@@ -41,6 +42,7 @@ public final class HistoryService implements BrokerComponent {
   private final PageReader reader;
   private final HistoryRelease release;
   private final NeededHistoryServer neededHistory;
+  private final LostMoveRecovery recovery;
   private final BooleanSupplier isShortOfSpace;
   private final BooleanSupplier isBusy;
   private final BooleanSupplier hasArchive;
@@ -72,11 +74,17 @@ public final class HistoryService implements BrokerComponent {
     reader = new PageReader(context, queues);
     release = new HistoryRelease(context, queues, isShortOfSpace);
     neededHistory = new NeededHistoryServer(context, queues);
+    recovery = new LostMoveRecovery(context, queues);
+    new RetainedHistoryServer(context, queues, recovery).registerHandler();
     new HistoryServer(queues, reader).registerHandlers(context.dispatcher());
     context.dispatcher().registerCommandHandler(CommandType.IMPORT_HISTORY, this::applyImport);
     context
         .dispatcher()
         .registerCommandHandler(CommandType.IMPORT_SHARED_HISTORY, this::applySharedImport);
+  }
+
+  public LostMoveRecovery getRecovery() {
+    return recovery;
   }
 
   public PageReader getReader() {
@@ -134,6 +142,7 @@ public final class HistoryService implements BrokerComponent {
     }
     release.poll();
     neededHistory.poll();
+    recovery.poll();
     long nowMs = context.clock().getMonotonicMs();
     if (nowMs >= nextDiscardMs) {
       nextDiscardMs = nowMs + DISCARD_INTERVAL_MS;
@@ -149,7 +158,13 @@ public final class HistoryService implements BrokerComponent {
   }
 
   @Override
+  public void collectHealthIssues(List<HealthIssue> issues) {
+    recovery.collectHealthIssues(issues);
+  }
+
+  @Override
   public void onLeadershipLost() {
+    recovery.onLeadershipLost();
     if (copier != null) {
       copier.close();
       copier = null;

@@ -13,7 +13,9 @@ import io.pomelo.broker.shard.ShardOwnership;
 import io.pomelo.broker.timer.TimerMoves;
 import io.pomelo.broker.transaction.TransactionMoves;
 import io.pomelo.protocol.memory.MemoryUse;
+import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.ShardMove;
+import io.pomelo.protocol.metadata.ShardTable;
 import io.pomelo.protocol.move.MoveDecision;
 import io.pomelo.protocol.move.MoveReport;
 import io.pomelo.protocol.move.ShardPage;
@@ -118,6 +120,19 @@ public final class MoveService implements BrokerComponent {
       }
     }
     return reports;
+  }
+
+  /**
+   * Returns whether {@code update} publishes a handover that this group is not ready for. Then it
+   * was restored after the source's decision, and confirmed before the controller learned of that.
+   */
+  public boolean publishesLostHandover(MetadataUpdate update) {
+    ShardTable next = update.shards();
+    return next != null
+        && context.pendingMoves().listIncomingMoves().stream()
+            .filter(move -> !imports.getImport(move).isReady())
+            .map(move -> next.findMove(move.getId()))
+            .anyMatch(move -> move != null && !move.isPending());
   }
 
   @Override

@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * expires here: it stays until the owner has copied or expired it.
  */
 public final class GivenUpQueues {
+  /** No queue has this id, so a read finds its ancestor, and a release retains that. */
+  public static final int UNKNOWN_QUEUE_ID = Integer.MAX_VALUE;
+
+  /** No queue has this id either, and no request names it. */
+  private static final int RELAY_QUEUE_ID = Integer.MAX_VALUE - 1;
+
   private static final String SECTION = "given-up-queues";
 
   /**
@@ -70,7 +76,7 @@ public final class GivenUpQueues {
       long routingHash = KeyHash.getRoutingHash(keyHash);
       return (keyHash != KeyHash.NO_KEY && hashRange.contains(routingHash))
           ? range.contains(routingHash)
-          : !isAncestor;
+          : !isAncestor && range.start() == hashRange.start();
     }
 
     /** Returns whether the record at {@code position} that names a queue can be of this one. */
@@ -153,10 +159,8 @@ public final class GivenUpQueues {
       List<Integer> namedQueueIds,
       long openedPosition,
       long closedPosition) {
-    removeQueue(id);
-    lastLayoutId = lastLayoutId == Integer.MIN_VALUE ? QueueTable.NO_QUEUE - 1 : lastLayoutId - 1;
+    allocateLayoutId(id);
     indexStore.getEditor().retainHistory(id.queueId(), state, lastLayoutId);
-    idsByLayoutId.put(lastLayoutId, id);
     queuesById.put(
         id,
         new GivenUpQueue(
@@ -169,6 +173,33 @@ public final class GivenUpQueues {
             0,
             state.range(),
             isAncestor));
+  }
+
+  /** Adds an ancestor that has only a remote part, during the command at {@code position}. */
+  void addRelay(ResumedHistories.Relay relay, long position, long timestampMs) {
+    HistorySource source = relay.history().source();
+    HistoryId id = new HistoryId(source.id().topicId(), relay.queueIndex(), RELAY_QUEUE_ID);
+    allocateLayoutId(id);
+    indexStore.getEditor().relayHistory(lastLayoutId, relay.history(), position, timestampMs);
+    queuesById.put(
+        id,
+        new GivenUpQueue(
+            id,
+            lastLayoutId,
+            relay.ownerGroupId(),
+            List.of(),
+            position,
+            position,
+            0,
+            source.hashRange(),
+            /* isAncestor= */ true));
+  }
+
+  /** Makes {@code lastLayoutId} that of {@code id}, whose previous queue is removed. */
+  private void allocateLayoutId(HistoryId id) {
+    removeQueue(id);
+    lastLayoutId = lastLayoutId == Integer.MIN_VALUE ? QueueTable.NO_QUEUE - 1 : lastLayoutId - 1;
+    idsByLayoutId.put(lastLayoutId, id);
   }
 
   /** See {@link QueueMoves#releaseHistory}. */

@@ -6,6 +6,7 @@ import io.pomelo.broker.queue.HiddenQueues.HiddenQueue;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.history.HistoryId;
 import io.pomelo.protocol.history.HistorySource;
+import io.pomelo.protocol.history.RetainedHistory;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.HashRange;
@@ -24,6 +25,7 @@ import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.PrefixScale;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +49,9 @@ public final class QueueMoves {
   private final GivenUpQueues givenUpQueues;
   private final List<Consumer<ShardMove>> ownerChangeListeners = new ArrayList<>();
   private final List<Runnable> activationListeners = new ArrayList<>();
+
+  /** Empty outside of {@link #resumeHistories}. */
+  private final Map<Integer, RetainedHistory> resumedHistoriesByQueueId = new HashMap<>();
 
   QueueMoves(
       BrokerContext context, Checkpoint checkpoint, QueueTable queues, QueueIndexStore indexStore) {
@@ -236,14 +241,38 @@ public final class QueueMoves {
   }
 
   /**
+   * Runs {@code metadataUpdate}, which has moves that this group has lost, with their histories.
+   */
+  void resumeHistories(ResumedHistories histories, Runnable metadataUpdate) {
+    histories
+        .queues()
+        .forEach(queue -> resumedHistoriesByQueueId.put(queue.queueId(), queue.history()));
+    metadataUpdate.run();
+    resumedHistoriesByQueueId.clear();
+    for (ResumedHistories.Relay relay : histories.relays()) {
+      if (queues.findTopicById(relay.history().source().id().topicId()) != null) {
+        givenUpQueues.addRelay(
+            relay,
+            context.dispatcher().getCommandPosition(),
+            context.dispatcher().getCommandTimestampMs());
+      }
+    }
+    queues.onHistoryChanged();
+  }
+
+  /**
    * Opens a queue of the installed metadata with the entries that this group has of it, and returns
    * false if it has none. A given-up queue returns if its move is undone, as by an abandonment.
    */
   boolean tryResumeQueue(TopicMetadata topic, QueueMetadata queue) {
     int queueId = queue.queueId();
-    HiddenQueue hidden = hiddenQueues.findQueue(queueId);
     GivenUpQueue givenUp =
         givenUpQueues.findQueue(new HistoryId(topic.topicId(), queue.index(), queueId));
+    RetainedHistory resumed = resumedHistoriesByQueueId.get(queueId);
+    if (resumed != null && givenUp == null) {
+      attachHistory(queueId, resumed);
+    }
+    HiddenQueue hidden = hiddenQueues.findQueue(queueId);
     long position = context.dispatcher().getCommandPosition();
     if (hidden != null) {
       removeHiddenQueue(queueId);
@@ -313,6 +342,18 @@ public final class QueueMoves {
   void captureCheckpoint(CheckpointBuilder builder) {
     hiddenQueues.captureCheckpoint(builder);
     givenUpQueues.captureCheckpoint(builder);
+  }
+
+  /** Makes {@code history} the whole content of a hidden queue, unless that is complete. */
+  private void attachHistory(int queueId, RetainedHistory history) {
+    if (!isHidden(queueId)) {
+      openHiddenQueue(queueId, history.source());
+    }
+    HistorySource source = Objects.requireNonNull(hiddenQueues.findQueue(queueId)).source();
+    if (source.groupId() == history.source().groupId()
+        && history.endOffset() > indexStore.getEndOffset(queueId)) {
+      resetHiddenQueue(queueId, history.startOffset(), history.endOffset());
+    }
   }
 
   private static long findLowestPosition(IndexEntries entries) {

@@ -154,6 +154,13 @@ public final class QueueTable implements BrokerComponent {
     }
     capturedMetadataVersion = metadata.getVersion();
     dispatcher.registerCommandHandler(CommandType.UPDATE_METADATA, this::applyMetadataUpdate);
+    dispatcher.registerCommandHandler(
+        CommandType.RESUME_MOVED_QUEUES,
+        command -> {
+          moves.resumeHistories(
+              ResumedHistories.decode(command.body()), () -> applyMetadataUpdate(command));
+          return true;
+        });
     dispatcher.registerRequestHandler(
         FrameType.GET_METADATA, GetMetadataRequest::decode, this::handleGetMetadata);
   }

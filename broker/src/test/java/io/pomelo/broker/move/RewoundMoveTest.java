@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.inspection.SubscriptionId;
@@ -16,6 +15,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One or both groups of a move lose the end of their log. History stays in its source. */
 class RewoundMoveTest {
@@ -34,9 +35,6 @@ class RewoundMoveTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "archive-promoted-target-deletes-source-history",
-      message = "could not find")
   void targetThatHasLostTheMoveReadsTheHistoryOfTheSource() {
     sendMessages(0, 40);
     List<MoveCluster.Delivery> expected = cluster.readDeliveries();
@@ -47,10 +45,138 @@ class RewoundMoveTest {
     restoreGroup(1, backupPosition);
     cluster.groups.get(1).publishCheckpoint();
     cluster.restartGroup(1, /* losesUnappliedCommands= */ false);
+    cluster.runForMs(10);
 
     assertThat(cluster.readDeliveries()).containsExactlyElementsOf(expected);
     client.sendMessage("key-0", "later");
     assertThat(cluster.readDeliveries()).containsAll(expected).hasSize(expected.size() + 1);
+  }
+
+  @Test
+  void targetWhoseBackupEndsAtAnyStepOfTheMoveHasEveryMessage() {
+    boolean hasEnded = false;
+    for (int stepCount = 0; !hasEnded; stepCount++) {
+      cluster.close();
+      startCluster();
+      sendMessages(0, 10);
+      cluster.beginMove(0, 1);
+      IntStream.range(0, stepCount).forEach(_ -> cluster.runStep());
+      hasEnded = cluster.getShards().moves().isEmpty();
+      long backupPosition = createBackup(1);
+      sendMessages(10, 20);
+      cluster.awaitMoves();
+      // The target has stored the others itself, after its backup.
+      List<MoveCluster.Delivery> expected =
+          cluster.readDeliveries().stream().filter(message -> message.id().groupId() == 0).toList();
+
+      restoreGroup(1, backupPosition);
+
+      assertThat(cluster.readDeliveries()).as("step %d", stepCount).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void targetThatHasAlsoLostASplitGivesEachMessageToOneChild() {
+    sendMessages(0, 40);
+    IntStream.range(0, 4).forEach(number -> client.sendMessage("", "keyless-" + number));
+    long backupPosition = createBackup(1);
+    cluster.moveShard(0, 1);
+    cluster.detachHashesFrom(1L << 30);
+    cluster.detachHashesFrom(3L << 30);
+    cluster.synchronizeMetadata();
+    List<MoveCluster.Delivery> expected = cluster.readDeliveries();
+
+    restoreGroup(1, backupPosition);
+
+    assertThat(cluster.readDeliveries()).hasSize(44).isEqualTo(expected);
+  }
+
+  @Test
+  void targetOfTheSecondMoveReadsThroughBothSources() {
+    sendMessages(0, 20);
+    long backupPosition = createBackup(2);
+    cluster.moveShard(0, 1);
+    sendMessages(20, 40);
+    cluster.moveShard(0, 2);
+    List<MoveCluster.Delivery> expected = cluster.readDeliveries();
+
+    restoreGroup(2, backupPosition);
+
+    assertThat(cluster.readDeliveries()).hasSize(40).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void groupThatHasLostTheArrivalAndTheDepartureRelaysTheHistory(int lastOwnerId) {
+    List<String> first = sendMessages(0, 20);
+    long backupPosition = createBackup(1);
+    cluster.moveShard(0, 1);
+    sendMessages(20, 40);
+    cluster.moveShard(0, lastOwnerId);
+    List<String> last = sendMessages(40, 60);
+
+    restoreGroup(1, backupPosition);
+    cluster.groups.get(1).publishCheckpoint();
+    cluster.restartGroup(1, /* losesUnappliedCommands= */ false);
+    cluster.runForMs(10_000);
+
+    assertThat(cluster.readBodies()).containsAll(first).containsAll(last).hasSize(40);
+    assertThat(cluster.groups)
+        .allMatch(
+            group -> group.getBroker().getQueues().getMoves().getGivenUpQueues().getCount() == 0);
+  }
+
+  @Test
+  void targetThatIsConfirmedBeforeTheHandoverIsPublishedHasEveryMessage() {
+    List<String> bodies = sendMessages(0, 20);
+    cluster.beginMove(0, 1);
+    cluster.isRequestLost = _ -> true;
+    cluster.synchronizeMetadata();
+    long backupPosition = createBackup(1);
+    cluster.isControllerDown = true;
+    cluster.isRequestLost = _ -> false;
+    cluster.runUntil("the shard is handed over", () -> cluster.getOwnerId("a") == 1);
+    cluster.restoreGroup(1, backupPosition);
+    cluster.getBroker(1).getQueues().getConfirmation().proposeConfirmation();
+    cluster.awaitConfirmations();
+
+    cluster.isControllerDown = false;
+    cluster.awaitMoves();
+    cluster.runForMs(3000);
+
+    assertThat(cluster.readBodies()).containsExactlyInAnyOrderElementsOf(bodies);
+  }
+
+  @Test
+  void targetServesNoClientUntilTheSourceHasAnswered() {
+    List<String> bodies = sendMessages(0, 20);
+    long backupPosition = createBackup(1);
+    cluster.moveShard(0, 1);
+    cluster.isRequestLost = call -> call.type() == FrameType.LIST_RETAINED_HISTORY;
+
+    cluster.restoreGroup(1, backupPosition);
+    cluster.runForMs(5000);
+
+    assertThat(cluster.getBroker(1).getQueues().getConfirmation().isPending()).isTrue();
+    cluster.isRequestLost = _ -> false;
+    cluster.awaitConfirmations();
+    assertThat(cluster.readBodies()).containsExactlyInAnyOrderElementsOf(bodies);
+  }
+
+  @Test
+  void groupsThatHaveLostMovesToEachOtherDoNotDeadlock() {
+    int shardId = cluster.detachHashesFrom(1L << 30);
+    cluster.moveShard(shardId, 1);
+    List<String> bodies = sendMessages(0, 40);
+    long firstPosition = createBackup(0);
+    long secondPosition = createBackup(1);
+    cluster.moveShard(0, 1);
+    cluster.moveShard(shardId, 0);
+
+    cluster.restoreGroup(0, firstPosition);
+    restoreGroup(1, secondPosition);
+
+    assertThat(cluster.readBodies()).containsExactlyInAnyOrderElementsOf(bodies);
   }
 
   @Test

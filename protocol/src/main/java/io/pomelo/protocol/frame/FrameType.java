@@ -92,6 +92,7 @@ public enum FrameType {
   READ_HISTORY_MESSAGES(53, Target.BROKER),
   FIND_HISTORY_OFFSET(54, Target.BROKER),
   LIST_NEEDED_HISTORY(55, Target.BROKER),
+  LIST_RETAINED_HISTORY(59, Target.BROKER),
 
   RESOLVE_PULL(56, Target.BROKER),
   /** See PinArchiveRequest. */

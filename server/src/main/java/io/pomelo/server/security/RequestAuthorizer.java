@@ -131,7 +131,11 @@ public final class RequestAuthorizer {
           RECALL_ATTEMPTS,
           REPORT_MEMBERS ->
           this::denyRequest;
-      case READ_HISTORY_INDEX, READ_HISTORY_MESSAGES, FIND_HISTORY_OFFSET, LIST_NEEDED_HISTORY ->
+      case READ_HISTORY_INDEX,
+          READ_HISTORY_MESSAGES,
+          FIND_HISTORY_OFFSET,
+          LIST_NEEDED_HISTORY,
+          LIST_RETAINED_HISTORY ->
           this::denyRequest;
       case FOLLOW_CREDENTIALS, PROBE_NODE, REPORT_BUDGET, RESERVE_QUEUES, RUN_PROGRESS_STEP ->
           this::denyRequest;

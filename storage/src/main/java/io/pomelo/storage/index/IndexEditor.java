@@ -1,6 +1,7 @@
 package io.pomelo.storage.index;
 
 import io.pomelo.protocol.history.HistorySource;
+import io.pomelo.protocol.history.RetainedHistory;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.storage.queue.QueueStore;
@@ -95,6 +96,23 @@ public final class IndexEditor {
    */
   public void retainHistory(int queueId, QueueState state, int historyQueueId) {
     layouts.putLayout(historyQueueId, closeOwnIndex(queueId, state));
+  }
+
+  /** Makes another group's {@code history}, which is not empty, readable as a negative id. */
+  public void relayHistory(
+      int historyQueueId, RetainedHistory history, long commandPosition, long timestampMs) {
+    long endOffset = history.endOffset();
+    PrefixScale prefix =
+        PrefixScale.create(history.startOffset(), endOffset, commandPosition, timestampMs);
+    layouts.putLayout(
+        historyQueueId,
+        new QueueLayout(
+            List.of(new IndexPart.Remote(history.startOffset(), endOffset, history.source())),
+            endOffset,
+            endOffset,
+            prefix.firstPosition(),
+            null,
+            prefix));
   }
 
   /** Drops the offsets below {@code offset}, whose entry has {@code visiblePosition}. */
