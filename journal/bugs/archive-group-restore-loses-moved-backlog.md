@@ -7,4 +7,4 @@
 - **Test:** `PartialRestoreTest.restoreRefusesAGroupThatHasReceivedAShardSinceTheBackup`.
 - **Options that lost:** Restoring the source too does not help, because it learns of the move from the controller and drops the timers again.
 - **Cost:** A backup of release 0.4.0 has no shard table, so it is refused for each group with a shard that has ever moved.
-- **Not covered:** The check needs a running node of another group.
+- **Not covered:** The check needs a node of another group that serves metadata.

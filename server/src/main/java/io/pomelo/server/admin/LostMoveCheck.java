@@ -8,7 +8,6 @@ import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Shard;
 import io.pomelo.protocol.metadata.ShardTable;
 import io.pomelo.server.support.ConcurrentTasks;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -26,8 +25,11 @@ public final class LostMoveCheck {
 
   private LostMoveCheck() {}
 
-  /** Returns the newest shard table of the groups' leaders, or else of any running node. */
-  public static ShardTable fetchShards(ClusterView view) throws IOException {
+  /**
+   * Returns the newest shard table of the groups' leaders, or else of any running node. It is empty
+   * if all refuse, as the nodes of an excluded group do.
+   */
+  public static ShardTable fetchShards(ClusterView view) {
     List<NodeMetadata> leaders =
         view.listRaftGroupIds().stream().flatMap(id -> view.findLeader(id).stream()).toList();
     return fetchNewestShards(view, leaders)
@@ -35,7 +37,7 @@ public final class LostMoveCheck {
             () ->
                 fetchNewestShards(
                     view, view.reports().keySet().stream().map(view::getNode).toList()))
-        .orElseThrow(() -> new IOException("no running node has returned the cluster's metadata"));
+        .orElse(ShardTable.EMPTY);
   }
 
   /** Describes what the promotion of {@code survivor} loses of moves. */

@@ -344,7 +344,7 @@ public final class ClusterRestore {
   }
 
   /** The running cluster keeps the moves, and their sources have dropped what they handed over. */
-  private void checkNoMoveLost(ClusterView view, List<NodeConfig> selected) throws IOException {
+  private void checkNoMoveLost(ClusterView view, List<NodeConfig> selected) {
     ShardTable current = LostMoveCheck.fetchShards(view);
     ShardTable earlier = manifest.decodeShards();
     List<String> losses =
