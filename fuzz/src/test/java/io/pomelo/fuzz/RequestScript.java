@@ -65,6 +65,8 @@ final class RequestScript implements AutoCloseable {
   /** Checks the responses and the other client, and that replay restores the same state. */
   void assertNodeIsHealthy() {
     runStep(ADVANCE_SECOND, Unpooled.EMPTY_BUFFER);
+    // The controller answers a change that no group has confirmed at its first poll after a second.
+    node.applyCommands();
     node.assertRequestsAnswered();
     otherClient.assertUnaffected();
     List<Long> state = summarizeState();
