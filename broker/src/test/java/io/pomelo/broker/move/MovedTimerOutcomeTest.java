@@ -1,0 +1,102 @@
+package io.pomelo.broker.move;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.Cursor;
+import io.pomelo.protocol.inspection.FindMessagesRequest;
+import io.pomelo.protocol.inspection.FoundMessage;
+import io.pomelo.protocol.inspection.MessageFilter;
+import io.pomelo.protocol.inspection.Page;
+import io.pomelo.protocol.record.GlobalRecordId;
+import io.pomelo.protocol.KeyHash;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The result of a cancellation agrees with the timer's delivery, whichever group answers. */
+class MovedTimerOutcomeTest {
+  private final MoveCluster cluster = new MoveCluster(1);
+  private final MoveClient client = new MoveClient(cluster);
+  private final long dueMs = cluster.getWallTimeMs() + 60_000;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "cancelled-timer-fires-after-second-move", message = "Expecting empty")
+  void idOfACopyCancelsTheTimerAfterTheNextMove() {
+    client.sendTimer("a", "timer", dueMs);
+    cluster.moveShard(0, 1);
+    GlobalRecordId copyId = findStoredId(1);
+    cluster.moveShard(0, 2);
+
+    assertThat(client.cancelTimer(copyId, dueMs)).isEqualTo(ErrorCode.NONE);
+
+    passDueTime();
+    assertThat(cluster.readBodies()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "cancelled-timer-fires-after-second-move", message = "but was: NONE")
+  void idOfACopyThatTheOwnerLacksIsRefused() {
+    client.sendTimer("a", "timer", dueMs);
+    cluster.moveShard(0, 1);
+    GlobalRecordId copyId = findStoredId(1);
+    cluster.moveShard(0, 2);
+    cluster.moveShard(0, 0);
+
+    assertThat(client.cancelTimer(copyId, dueMs)).isEqualTo(ErrorCode.TIMER_NOT_FOUND);
+
+    passDueTime();
+    assertThat(cluster.readBodies()).containsExactly("timer");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "cancelled-timer-reported-as-fired", message = "was: TIMER_ALREADY_FIRED")
+  void formerOwnerReportsAsFiredOnlyTheTimersThatItPublished() {
+    long earlyDueMs = cluster.getWallTimeMs() + 100;
+    GlobalRecordId firedId = client.sendTimer("a", "fired", earlyDueMs);
+    GlobalRecordId cancelledId = client.sendTimer("a", "cancelled", dueMs);
+    cluster.runForMs(1000);
+    cluster.moveShard(0, 1);
+    assertThat(client.cancelTimer(cancelledId, dueMs)).isEqualTo(ErrorCode.NONE);
+    passDueTime();
+    // Only group 1 passes the end of its history.
+    cluster.groups.get(1).clock.advanceMs(Duration.ofHours(3).toMillis());
+    client.sendTimer("a", "ends the history", cluster.groups.get(1).getWallTimeMs());
+    cluster.runForMs(3000);
+    cluster.groups.getFirst().publishCheckpoint();
+    cluster.restartGroup(0, /* losesUnappliedCommands= */ false);
+
+    assertThat(client.cancelTimer(firedId, earlyDueMs)).isEqualTo(ErrorCode.TIMER_ALREADY_FIRED);
+    assertThat(client.cancelTimer(cancelledId, dueMs)).isEqualTo(ErrorCode.TIMER_NOT_FOUND);
+    assertThat(cluster.readBodies()).doesNotContain("cancelled");
+  }
+
+  private void passDueTime() {
+    cluster.advanceClocksMs(60_000);
+    cluster.runForMs(2000);
+  }
+
+  /** Returns the id under which a client of release 0.3 lists the only timer of a group. */
+  private GlobalRecordId findStoredId(int groupId) {
+    MessageFilter filter =
+        new MessageFilter(MessageFilter.ANY, KeyHash.NO_KEY, MessageFilter.ANY, 0, Long.MAX_VALUE);
+    Page<FoundMessage> page =
+        cluster
+            .getEndpoint(groupId)
+            .executeRequest(
+                new RecordingConnection(),
+                FrameType.FIND_MESSAGES,
+                new FindMessagesRequest(
+                    FindMessagesRequest.Source.TIMERS, 0, filter, Cursor.START, 1, 0))
+            .decodeBody(body -> Page.decode(body, FoundMessage::decode));
+    return new GlobalRecordId(groupId, page.items().getFirst().position());
+  }
+}

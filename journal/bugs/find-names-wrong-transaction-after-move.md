@@ -1,0 +1,6 @@
+# A search named the copy of a moved transaction
+
+- **Found by:** an independent model that tested splits and moves.
+- **Symptom:** `message find` showed a transaction id that the producer never received, so the documented procedure rolled back a committed order.
+- **Cause:** `SourceReader` combined the owner's group with the position of the imported copy.
+- **Test:** `MovedIdentityScenarioTest`.
