@@ -3,4 +3,5 @@
 - **Found by:** an independent model that tested splits and moves.
 - **Symptom:** `message find` showed a transaction id that the producer never received, so the documented procedure rolled back a committed order.
 - **Cause:** `SourceReader` combined the owner's group with the position of the imported copy.
+- **Fix:** The original ids of imported transactions follow the page, where older clients ignore them. It needs both a new broker and a new client.
 - **Test:** `MovedIdentityScenarioTest`.

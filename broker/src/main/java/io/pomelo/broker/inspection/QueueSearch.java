@@ -53,10 +53,10 @@ final class QueueSearch {
   // Visible positions. Below the second, a message can still be earlier than the time range.
   private long visibleStart;
   private final long uncertainEnd;
-  private final long visibleEnd;
+  private long visibleEnd;
 
   /** No matching record is at or above this position. */
-  private final long recordEnd;
+  private long recordEnd;
 
   /** From this visible position on, a message matches whatever its time is. */
   private long lateStart = Long.MAX_VALUE;
@@ -96,7 +96,7 @@ final class QueueSearch {
   }
 
   void start(LogTimeSearch timeSearch, RecordReader recordReader) {
-    Runnable next = () -> searchTimes(timeSearch);
+    Runnable next = () -> includeImportedRecords(() -> searchTimes(timeSearch));
     prefixStartOffset = prefixEndOffset;
     if (find.cursor().major() == 0 && find.cursor().minor() > 0) {
       // Such a cursor skips the prefix, and what became visible below a log position.
@@ -177,6 +177,35 @@ final class QueueSearch {
         });
   }
 
+  /**
+   * A record that was pending when its queue moved here has the position of its import, whatever
+   * its time is. That position precedes the visible positions of all entries after the prefix.
+   */
+  private void includeImportedRecords(Runnable next) {
+    if (find.filter().position() != MessageFilter.ANY
+        || recordEnd == Long.MAX_VALUE
+        || prefixEndOffset >= endOffset
+        || !isQueuePresent()) {
+      next.run();
+      return;
+    }
+    findFirstOwnOffset(
+        offset -> {
+          if (offset >= endOffset) {
+            next.run();
+            return;
+          }
+          readEntries(
+              offset,
+              1,
+              entries -> {
+                recordEnd = Math.max(recordEnd, entries.getVisiblePosition(0));
+                visibleEnd = queues.getTimeline().findPositionByRecord(recordEnd);
+                next.run();
+              });
+        });
+  }
+
   private void searchTimes(LogTimeSearch timeSearch) {
     if (!find.includesLateMessages()) {
       seekFirstEntry();
@@ -201,16 +230,16 @@ final class QueueSearch {
     } else if (prefixStartOffset < prefixEndOffset) {
       scanFrom(prefixStartOffset);
     } else {
-      seekOwnEntry();
+      findFirstOwnOffset(this::scanFrom);
     }
   }
 
-  private void seekOwnEntry() {
+  private void findFirstOwnOffset(LongConsumer onFound) {
     OffsetSearch.findOffset(
         queues,
         find.queueId(),
         getFirstVisiblePosition(),
-        offset -> scanFrom(Math.max(offset, prefixEndOffset)),
+        offset -> onFound.accept(Math.max(offset, prefixEndOffset)),
         page::sendFailure);
   }
 

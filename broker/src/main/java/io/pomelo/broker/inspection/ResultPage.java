@@ -8,6 +8,7 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.history.HistorySource;
 import io.pomelo.protocol.inspection.Cursor;
@@ -15,7 +16,9 @@ import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.FoundMessage;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.MessageState;
+import io.pomelo.protocol.inspection.MovedTransaction;
 import io.pomelo.protocol.inspection.Page;
+import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.record.RecordOrigin;
 import io.pomelo.storage.archive.Block;
@@ -26,8 +29,10 @@ import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +54,7 @@ final class ResultPage {
   private final SearchLayoutCheck layoutCheck;
   private final Runnable completionListener;
   private final List<SearchCandidate> candidates = new ArrayList<>();
+  private final Set<MovedTransaction> movedTransactions = new LinkedHashSet<>();
 
   /** The offsets of the candidates that match whatever their time is. */
   private final LongHashSet lateOffsets = new LongHashSet();
@@ -120,6 +126,11 @@ final class ResultPage {
   void addUncountedCandidate(SearchCandidate candidate) {
     candidates.add(candidate);
     recordBytes += candidate.size();
+    GlobalRecordId originalId = layoutCheck.findOriginalId(candidate.transactionPosition());
+    if (originalId != null) {
+      movedTransactions.add(
+          new MovedTransaction(recordIds.toId(candidate.transactionPosition()), originalId));
+    }
   }
 
   /**
@@ -187,7 +198,13 @@ final class ResultPage {
     request.runOrRefuse(
         () -> {
           layoutCheck.checkLayout(find);
-          request.sendResponse(page);
+          request.sendResponse(
+              target -> {
+                page.encode(target);
+                if (!movedTransactions.isEmpty()) {
+                  Wire.writeList(target, List.copyOf(movedTransactions));
+                }
+              });
         });
   }
 

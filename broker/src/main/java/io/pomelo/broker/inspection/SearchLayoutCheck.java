@@ -8,6 +8,8 @@ import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.move.OwnerResponse;
+import io.pomelo.protocol.record.GlobalRecordId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a page that would omit messages because its sender has another layout than this group.
@@ -57,6 +59,11 @@ final class SearchLayoutCheck {
               + " were split or moved after metadata version "
               + version);
     }
+  }
+
+  /** Returns the original id of the transaction at {@code position}, if it was imported. */
+  @Nullable GlobalRecordId findOriginalId(long position) {
+    return ownership.getImportedIds().findId(position);
   }
 
   private boolean hasQueueChanged(int queueId, long version) {

@@ -52,9 +52,9 @@ public final class ShardOwnership implements BrokerComponent {
     return position >= 0 && position < lastHandoverPosition;
   }
 
-  /** Returns whether this group has ever imported a timer that {@code groupId} has stored. */
-  public boolean hasImportedTimersOf(int groupId) {
-    return importedGroupIds.contains(groupId);
+  /** Returns whether this group has ever imported a timer. */
+  public boolean hasImportedTimers() {
+    return !importedGroupIds.isEmpty();
   }
 
   /** Returns the position at which this group has last had a transaction or held timer, or -1. */

@@ -116,8 +116,7 @@ final class MovedCancellations {
   private void startLookup(Request request, OwnerRequest cancellation) {
     int count = cancellation.items().size();
     int originGroupId = cancellation.originGroupId();
-    if (count == 0
-        || (originGroupId != context.groupId() && !ownership.hasImportedTimersOf(originGroupId))) {
+    if (count == 0 || (originGroupId != context.groupId() && !ownership.hasImportedTimers())) {
       searches.sendResults(
           request, ownership.getDecidedVersion(), Collections.nCopies(count, UNKNOWN));
     } else if (unansweredTimerCount >= MAX_UNANSWERED_TIMERS) {
@@ -181,17 +180,50 @@ final class MovedCancellations {
       verifier.verifyCancellation(
           timer,
           outcome -> {
-            if (outcome == CancelOutcome.CANCELLED || outcome == CancelOutcome.UNVERIFIED) {
-              results.set(
-                  index,
-                  new Result(
-                      outcome == CancelOutcome.CANCELLED
-                          ? ErrorCode.NONE
-                          : CancelTimersResponse.UNVERIFIED,
-                      /* isFinal= */ false));
+            if (outcome == CancelOutcome.CANCELLED) {
+              inferCancellation(index, timer.position());
+            } else if (outcome == CancelOutcome.UNVERIFIED) {
+              setFallback(index, CancelTimersResponse.UNVERIFIED);
             }
             countTimer();
           });
+    }
+
+    /**
+     * Only a timer's original id is known to each of its owners, so only for that id does the lack
+     * of an owner prove a cancellation. The item names this group's record at {@code position}.
+     */
+    private void inferCancellation(int index, long position) {
+      if (!ownership.hasImportedTimers()) {
+        setFallback(index, ErrorCode.NONE);
+        return;
+      }
+      remainingCount++;
+      context
+          .recordReader()
+          .readVerifiedHeader(
+              position,
+              new ReadCallback() {
+                @Override
+                public void onRead(ByteBuf header) {
+                  if (!MessageRecord.hasFlag(header, 0, MessageRecord.FLAG_IMPORTED)) {
+                    setFallback(index, ErrorCode.NONE);
+                  }
+                  header.release();
+                  countTimer();
+                }
+
+                @Override
+                public void onFailure(IOException failure) {
+                  countTimer();
+                }
+              });
+    }
+
+    private void setFallback(int index, ErrorCode result) {
+      if (!results.get(index).isFinal()) {
+        results.set(index, new Result(result, /* isFinal= */ false));
+      }
     }
 
     /** The leader's clock alone may be behind. */
@@ -259,18 +291,25 @@ final class MovedCancellations {
       if (history.state() == TimerHistory.State.CANCELLED) {
         // Only a timer's owner cancels it, or passes on a cancellation that has taken effect.
         results.set(index, new Result(ErrorCode.NONE, /* isFinal= */ true));
-      } else if (!isCopy && !results.get(index).isFinal()) {
-        results.set(index, new Result(describeEndedTimer(history), /* isFinal= */ false));
+      } else if (!isCopy) {
+        addEndedTimer(index, history);
       }
     }
 
-    /** Returns the result for a timer whose queue is gone, if no group owns the timer. */
-    private ErrorCode describeEndedTimer(TimerHistory history) {
+    /** Sets the result for a timer whose queue is gone, in case no group owns the timer. */
+    private void addEndedTimer(int index, TimerHistory history) {
+      StoredTimer timer = history.timer();
+      GlobalRecordId storedId =
+          new GlobalRecordId(context.groupId(), context.recordIds().toId(timer.position()));
       if (history.state() == TimerHistory.State.FIRED) {
-        return ErrorCode.TIMER_ALREADY_FIRED;
+        if (!moves.getDroppedTimers().mayContainTimer(timer)) {
+          setFallback(index, ErrorCode.TIMER_ALREADY_FIRED);
+        }
+      } else if (!isDue(timer.dueMs())
+          && storedId.equals(cancellation.getId(cancellation.items().get(index)))) {
+        // After the due time, another group may have fired and forgotten it.
+        inferCancellation(index, timer.position());
       }
-      // After the due time, another group may have fired and forgotten it.
-      return isDue(history.timer().dueMs()) ? ErrorCode.TIMER_NOT_FOUND : ErrorCode.NONE;
     }
 
     private void countTimer() {

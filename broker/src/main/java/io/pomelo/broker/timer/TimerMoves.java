@@ -3,6 +3,7 @@ package io.pomelo.broker.timer;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.shard.ShardOwnership;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.record.RecordOrigin;
@@ -17,6 +18,7 @@ import java.util.Objects;
  */
 public final class TimerMoves {
   private static final String SECTION = "imported-timers";
+  private static final String DROPPED_SECTION = "dropped-timers";
 
   /** Decides, during apply, whether a timer that is neither cancelled nor void may be published. */
   @FunctionalInterface
@@ -30,6 +32,7 @@ public final class TimerMoves {
   private final ShardOwnership ownership;
   private final VoidTimers voidTimers;
   private final ImportedCancellations cancellations;
+  private final DroppedTimers droppedTimers = new DroppedTimers();
   private FiringFilter firingFilter = (_, _) -> true;
 
   // Local to the leader, in monotonic time.
@@ -52,6 +55,10 @@ public final class TimerMoves {
     if (section != null) {
       voidTimers.restoreState(section);
       cancellations.restoreState(section);
+    }
+    ByteBuf droppedSection = checkpoint.getSection(DROPPED_SECTION);
+    if (droppedSection != null) {
+      droppedTimers.restoreState(droppedSection);
     }
   }
 
@@ -163,6 +170,25 @@ public final class TimerMoves {
     return !voidTimers.isVoid(queueId, position, dueMs) && firingFilter.acceptTimer(queueId, dueMs);
   }
 
+  /** Returns whether {@link #recordDroppedTimer} applies to a timer at {@code position}. */
+  boolean tracksDropsAt(long position) {
+    return ownership.mayHaveMoved(position) && context.log().getFormatVersion() >= FormatVersion.V5;
+  }
+
+  /** Records, during apply, that firing has passed a timer whose queue is gone. */
+  void recordDroppedTimer(int queueId, long storedKeyHash, long dueMs) {
+    droppedTimers.addTimer(
+        queueId,
+        storedKeyHash,
+        dueMs,
+        ownership.getVersion(),
+        context.dispatcher().getCommandTimestampMs());
+  }
+
+  DroppedTimers getDroppedTimers() {
+    return droppedTimers;
+  }
+
   /** Gives a half message that has just been scheduled its original id, if it was imported. */
   void addHeldAlias(long deliverAtMs, long position) {
     GlobalRecordId originalId = ownership.getImportedIds().findId(position);
@@ -172,6 +198,9 @@ public final class TimerMoves {
   }
 
   void captureCheckpoint(CheckpointBuilder builder) {
+    if (!droppedTimers.isEmpty()) {
+      context.addSection(builder, DROPPED_SECTION, droppedTimers);
+    }
     if (!voidTimers.isEmpty() || cancellations.getMemoryBytes() > 0) {
       context.addSection(
           builder,

@@ -335,18 +335,18 @@ public final class TimerService implements BrokerComponent {
   }
 
   private void publishTimer(
-      int queueId, long position, int size, int checksum, int tagHash, long keyHash) {
+      int queueId, long position, int size, int checksum, int tagHash, long keyHash, long dueMs) {
     TopicMetadata topic = queueTable.findTopic(queueId, position);
     if (topic != null) {
       historyWeights.addTimer(topic.topicId());
     }
-    queueTable.publishTimer(
-        queueId,
-        position,
-        size,
-        checksum,
-        tagHash,
-        routingHashes.getKeyHash(queueId, position, checksum, keyHash));
+    long fullKeyHash = routingHashes.getKeyHash(queueId, position, checksum, keyHash);
+    if (moves.tracksDropsAt(position)
+        && queueTable.getResolver().resolveQueue(queueId, position, fullKeyHash)
+            == QueueTable.NO_QUEUE) {
+      moves.recordDroppedTimer(queueId, keyHash, dueMs);
+    }
+    queueTable.publishTimer(queueId, position, size, checksum, tagHash, fullKeyHash);
   }
 
   private boolean applySplit(Command command) {
@@ -385,15 +385,19 @@ public final class TimerService implements BrokerComponent {
   }
 
   private final class FiringSink implements TimerSink {
+    /** Of the timer that is published next. */
+    private long currentDueMs;
+
     @Override
     public boolean acceptTimer(int queueId, long position, long dueMs) {
+      currentDueMs = dueMs;
       return moves.acceptTimer(queueId, position, dueMs);
     }
 
     @Override
     public void publishMessage(
         int queueId, long position, int size, int checksum, int tagHash, long keyHash) {
-      publishTimer(queueId, position, size, checksum, tagHash, keyHash);
+      publishTimer(queueId, position, size, checksum, tagHash, keyHash, currentDueMs);
     }
   }
 }

@@ -2,17 +2,16 @@ package io.pomelo.broker.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.FoundMessage;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.record.GlobalRecordId;
-import io.pomelo.protocol.KeyHash;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +28,6 @@ class MovedTimerOutcomeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "cancelled-timer-fires-after-second-move", message = "Expecting empty")
   void idOfACopyCancelsTheTimerAfterTheNextMove() {
     client.sendTimer("a", "timer", dueMs);
     cluster.moveShard(0, 1);
@@ -43,7 +41,6 @@ class MovedTimerOutcomeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "cancelled-timer-fires-after-second-move", message = "but was: NONE")
   void idOfACopyThatTheOwnerLacksIsRefused() {
     client.sendTimer("a", "timer", dueMs);
     cluster.moveShard(0, 1);
@@ -58,7 +55,6 @@ class MovedTimerOutcomeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "cancelled-timer-reported-as-fired", message = "was: TIMER_ALREADY_FIRED")
   void formerOwnerReportsAsFiredOnlyTheTimersThatItPublished() {
     long earlyDueMs = cluster.getWallTimeMs() + 100;
     GlobalRecordId firedId = client.sendTimer("a", "fired", earlyDueMs);

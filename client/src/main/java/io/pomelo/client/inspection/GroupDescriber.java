@@ -4,12 +4,16 @@ import io.pomelo.client.ConsumerGroupDescription;
 import io.pomelo.client.ConsumerGroupDescription.BlockedKey;
 import io.pomelo.client.ConsumerGroupDescription.Member;
 import io.pomelo.client.ConsumerGroupDescription.QueueLag;
+import io.pomelo.client.MessageDetails;
 import io.pomelo.client.SubscriptionTotals;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.BlockingMessage;
 import io.pomelo.protocol.inspection.Cursor;
+import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.MemberStatus;
+import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.QueueStatus;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionPageRequest;
@@ -22,6 +26,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +37,9 @@ final class GroupDescriber {
   private static final Comparator<QueueLag> QUEUE_ORDER =
       Comparator.comparing(QueueLag::topic).thenComparingInt(QueueLag::queue);
 
+  private record ReportedKey(
+      TopicMetadata topic, QueueMetadata queue, String memberId, BlockingMessage message) {}
+
   private final LeaderRequests requests;
   private final MetadataLookup view;
   private final String consumerGroup;
@@ -40,6 +48,7 @@ final class GroupDescriber {
       new PriorityQueue<>(
           Comparator.comparingLong(QueueLag::lag).thenComparing(QUEUE_ORDER.reversed()));
   private final Map<String, LongSummaryStatistics> lagsByOwner = new HashMap<>();
+  private final List<ReportedKey> reportedKeys = new ArrayList<>();
   private final List<BlockedKey> blockedKeys = new ArrayList<>();
   private final Map<String, String> addressesByMemberId = new TreeMap<>();
 
@@ -60,6 +69,7 @@ final class GroupDescriber {
               return LeaderRequests.runForEach(
                   MetadataLookup.listGroupIds(topic), groupId -> readSubscription(groupId, topic));
             })
+        .thenCompose(completed -> LeaderRequests.runForEach(reportedKeys, this::addBlockedKey))
         .thenApply(completed -> buildDescription(subscriptions));
   }
 
@@ -111,17 +121,53 @@ final class GroupDescriber {
     for (BlockingMessage message : member.failures().messages()) {
       QueueMetadata queue = topic.findQueue(groupId, message.queueId());
       if (queue != null) {
-        blockedKeys.add(
-            new BlockedKey(
-                topic.name(),
-                message.key(),
-                view.toMessageId(groupId, message.position()).toString(),
-                queue.index(),
-                message.offset(),
-                memberId,
-                message.failure()));
+        reportedKeys.add(new ReportedKey(topic, queue, memberId, message));
       }
     }
+  }
+
+  private CompletableFuture<Void> addBlockedKey(ReportedKey key) {
+    return findMessageId(key).thenAccept(messageId -> addBlockedKey(key, messageId));
+  }
+
+  private synchronized void addBlockedKey(ReportedKey key, String messageId) {
+    blockedKeys.add(
+        new BlockedKey(
+            key.topic().name(),
+            key.message().key(),
+            messageId,
+            key.queue().index(),
+            key.message().offset(),
+            key.memberId(),
+            key.message().failure()));
+  }
+
+  /**
+   * A member reports a record id without its group. Only the record tells whether it has moved. If
+   * it cannot be read, the result is the id that it has if it has not moved.
+   */
+  private CompletableFuture<String> findMessageId(ReportedKey key) {
+    QueueMetadata queue = key.queue();
+    BlockingMessage message = key.message();
+    String reportedId = view.toMessageId(queue.groupId(), message.position()).toString();
+    FindMessagesRequest find =
+        new FindMessagesRequest(
+            FindMessagesRequest.Source.QUEUE,
+            queue.queueId(),
+            new MessageFilter(
+                key.topic().topicId(), KeyHash.NO_KEY, MessageFilter.ANY, 0, Long.MAX_VALUE),
+            new Cursor(message.offset(), 0),
+            /* maxCount= */ 1,
+            /* maxBodyBytes= */ 0);
+    return new SourceReader(requests, view, queue.groupId(), find)
+        .readFirstMessage()
+        .thenApply(
+            found ->
+                found
+                    .filter(details -> Objects.equals(details.offset(), message.offset()))
+                    .map(MessageDetails::messageId)
+                    .orElse(reportedId))
+        .exceptionally(failure -> reportedId);
   }
 
   private synchronized ConsumerGroupDescription buildDescription(

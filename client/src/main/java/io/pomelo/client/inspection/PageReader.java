@@ -26,12 +26,18 @@ public final class PageReader<T extends Encodable> {
       FrameType type,
       Function<Cursor, Encodable> requestFactory,
       Function<ByteBuf, T> itemDecoder) {
-    this.requests = requests;
-    this.groupId = groupId;
-    callFactory =
+    this(
+        requests,
+        groupId,
         start ->
             new Call<>(
-                type, requestFactory.apply(start), response -> Page.decode(response, itemDecoder));
+                type, requestFactory.apply(start), response -> Page.decode(response, itemDecoder)));
+  }
+
+  PageReader(LeaderRequests requests, int groupId, Function<Cursor, Call<Page<T>>> callFactory) {
+    this.requests = requests;
+    this.groupId = groupId;
+    this.callFactory = callFactory;
   }
 
   /** Returns the start of the next page, which must exist. */

@@ -3,25 +3,32 @@ package io.pomelo.client.inspection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.client.MessageDetails;
+import io.pomelo.client.cluster.Call;
 import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.FindMessagesRequest.Source;
 import io.pomelo.protocol.inspection.FoundMessage;
 import io.pomelo.protocol.inspection.MessageFilter;
+import io.pomelo.protocol.inspection.MovedTransaction;
+import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.protocol.record.MessageRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,6 +43,10 @@ final class SourceReader {
   private final Source source;
   private final PageReader<FoundMessage> pages;
   private final ArrayDeque<MessageDetails> buffer = new ArrayDeque<>(1);
+
+  /** Of the imported transactions that the pages have named. */
+  private final Map<Long, GlobalRecordId> originalIdsByPosition = new HashMap<>();
+
   private int pageSize;
 
   /** Ignores the page size of {@code template}. */
@@ -48,7 +59,24 @@ final class SourceReader {
     source = template.source();
     pages =
         new PageReader<>(
-            requests, groupId, FrameType.FIND_MESSAGES, this::createRequest, FoundMessage::decode);
+            requests,
+            groupId,
+            cursor -> new Call<>(FrameType.FIND_MESSAGES, createRequest(cursor), this::decodePage));
+  }
+
+  private Page<FoundMessage> decodePage(ByteBuf response) {
+    Page<FoundMessage> page = Page.decode(response, FoundMessage::decode);
+    if (response.isReadable()) {
+      Wire.readList(response, MovedTransaction::decode)
+          .forEach(moved -> originalIdsByPosition.put(moved.position(), moved.originalId()));
+    }
+    return page;
+  }
+
+  private String getTransactionId(long position) {
+    GlobalRecordId id =
+        originalIdsByPosition.getOrDefault(position, new GlobalRecordId(groupId, position));
+    return view.toMessageId(id.groupId(), id.recordId()).toString();
   }
 
   /** A lookup by id needs newer metadata only to name a queue that {@code view} lacks. */
@@ -188,7 +216,7 @@ final class SourceReader {
                         ? null
                         : found.transactionPosition() == found.position()
                             ? stored.getMessageId()
-                            : view.toMessageId(groupId, found.transactionPosition()).toString(),
+                            : getTransactionId(found.transactionPosition()),
                     stored.getTimerHandle().orElse(null),
                     found.deliveries(),
                     MessageRecord.getCreatedAtMs(record, 0),

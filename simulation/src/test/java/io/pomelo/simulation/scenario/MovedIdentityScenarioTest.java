@@ -8,7 +8,6 @@ import io.pomelo.client.ConsumerGroupDescription.BlockedKey;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.Transaction;
-import io.pomelo.protocol.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +19,6 @@ class MovedIdentityScenarioTest {
   private final SplitTopic split = new SplitTopic(scenario);
 
   @Test
-  @ExpectedFailure(bug = "find-omits-moved-transaction", message = "could not find the following")
   void searchBySendTimeFindsMessagesThatMovedInAnOpenTransaction() {
     split.createSubscription();
     Transaction transaction = split.prepareTransaction("half");
@@ -40,7 +38,6 @@ class MovedIdentityScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "find-names-wrong-transaction-after-move", message = "to contain only")
   void heldMessagesNameTheTransactionThatTheProducerPrepared() {
     split.createSubscription();
     Transaction transaction = split.prepareTransaction("first", "second");
@@ -55,7 +52,6 @@ class MovedIdentityScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "blocked-key-has-invalid-id-after-move", message = "to contain exactly")
   void blockedKeyHasTheIdThatTheProducerReceived() {
     split.createSubscription();
     String messageId =
