@@ -2,6 +2,7 @@ package io.pomelo.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
@@ -106,6 +107,47 @@ class PromotionTest extends ThreeNodeTestBase {
     assertThat(survivor.getReplica().forceMembership(membership)).isFalse();
     group.runFor(4000);
     assertThat(survivor.getReplica().forceMembership(membership)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "promoted-learner-never-serves", message = "is recovering")
+  void runningLearnerServesWithoutReachingAnAbandonedCommitPosition() {
+    fixture.setLoadEnabled(false);
+    group.runFor(1500);
+    int sharedCommandCount = fixture.history.size();
+    follower.stop();
+    proposeText("abandoned".repeat(1000));
+    group.runFor(500);
+    long lostPosition = leader.getStatus().commitPosition();
+    otherFollower.kill();
+    otherFollower.eraseDisk();
+    otherFollower.start();
+    // The learner receives the commit position, but no entry.
+    group
+        .getNetwork()
+        .setFilter(
+            (_, _, message) ->
+                !(message instanceof AppendRequest request)
+                    || request.previous().endPosition() >= lostPosition);
+    group.runUntil(
+        "the learner knows the leader", 2000, () -> otherFollower.getStatus().leaderId() >= 0);
+    leader.kill();
+    fixture.history.subList(sharedCommandCount, fixture.history.size()).clear();
+    follower.start();
+    group.runFor(3000);
+    group.getNetwork().setFilter((_, _, _) -> true);
+    Membership membership =
+        new Membership(
+            List.of(follower.getVoter(), otherFollower.getVoter()), List.of(leader.getNodeId()));
+
+    assertThat(follower.getReplica().forceMembership(membership)).isTrue();
+    group.awaitLeader();
+    group.runFor(3000);
+
+    assertThat(otherFollower.getStatus().commitPosition())
+        .isEqualTo(follower.getStatus().endPosition())
+        .isLessThan(lostPosition);
+    assertThat(otherFollower.getReplica().getLog().isRecovering()).as("is recovering").isFalse();
   }
 
   private void assertLogKeptAfterPrefixDeletion(boolean isLoadEnabled) {
