@@ -2,7 +2,6 @@ package io.pomelo.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
@@ -110,7 +109,6 @@ class PromotionTest extends ThreeNodeTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "promoted-learner-never-serves", message = "is recovering")
   void runningLearnerServesWithoutReachingAnAbandonedCommitPosition() {
     fixture.setLoadEnabled(false);
     group.runFor(1500);

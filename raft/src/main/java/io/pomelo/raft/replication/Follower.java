@@ -97,7 +97,7 @@ public final class Follower implements RoleState {
     lastRequestTimeMs = context.getTimeMs();
     restartElectionTimer();
     group.recordLeaderContact();
-    positions.recordLeaderPositions(request);
+    positions.recordLeaderPositions(request, persistentState.getTerm());
     leaderCommitPosition = request.commitPosition();
     LogPoint previous = request.previous();
     if (!containsEntry(previous.term(), previous.index())) {

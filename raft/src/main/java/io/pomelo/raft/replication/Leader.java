@@ -75,6 +75,7 @@ public final class Leader implements RoleState {
     this.persistentState = persistentState;
     this.group = group;
     this.positions = positions;
+    positions.limitGroupCommitToLocalLog();
     this.health = health;
     this.messenger = messenger;
     this.roles = roles;

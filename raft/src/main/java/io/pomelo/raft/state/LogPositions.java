@@ -1,6 +1,7 @@
 package io.pomelo.raft.state;
 
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.raft.config.ReplicaOptions;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.storage.log.CommitLog;
@@ -12,6 +13,7 @@ public final class LogPositions {
   private final GroupView group;
   private long commitPosition;
   private long leaderCommitPosition;
+  private long leaderGeneration;
   private long leaderStartPosition;
   private long catchUpPosition;
   private boolean isLeaderLogCommitted;
@@ -24,11 +26,22 @@ public final class LogPositions {
     catchUpPosition = log.getStartPosition();
   }
 
-  public void recordLeaderPositions(AppendRequest request) {
-    leaderCommitPosition = Math.max(leaderCommitPosition, request.commitPosition());
+  /** The commit position only grows within a restore generation; a new one may give up commits. */
+  public void recordLeaderPositions(AppendRequest request, long term) {
+    long generation = RestoreGeneration.getGeneration(term);
+    leaderCommitPosition =
+        generation == leaderGeneration
+            ? Math.max(leaderCommitPosition, request.commitPosition())
+            : request.commitPosition();
+    leaderGeneration = generation;
     leaderStartPosition = request.startPosition();
     catchUpPosition = request.catchUpPosition();
     isLeaderLogCommitted = request.isLogCommitted();
+  }
+
+  /** A new leader has every commit, except those that its restore generation gives up. */
+  public void limitGroupCommitToLocalLog() {
+    leaderCommitPosition = Math.min(leaderCommitPosition, log.getEndPosition());
   }
 
   /** For a standby, for which no commit waits, and which keeps no log for its peers. */
