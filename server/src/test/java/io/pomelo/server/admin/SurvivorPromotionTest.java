@@ -11,6 +11,7 @@ import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
@@ -71,8 +72,31 @@ class SurvivorPromotionTest {
     }
   }
 
+  /** Only the plan of node 3 has the replacement. */
+  @Test
+  @ExpectedFailure(bug = "promotion-splits-topology", message = "replica_recovering")
+  void nodesAndClientsHaveOneTopologyAfterAReplacementIsLost() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster()) {
+      replaceStoppedNode(cluster);
+      cluster.stopNode(3);
+      cluster.eraseNodes(0, 1);
+      cluster.startNode(2);
+      cluster.startNode(3);
+
+      assertThat(promoteGroup(cluster)).isEqualTo(2);
+
+      cluster.awaitHealth();
+      sendMessage(cluster);
+    }
+  }
+
   /** Node 3 replaces node 2, but opens no replica, so node 2 returns as a voter. */
   private static void replaceNodeThatKeepsVoting(InProcessCluster cluster) throws IOException {
+    replaceStoppedNode(cluster);
+    cluster.startNode(2);
+  }
+
+  private static void replaceStoppedNode(InProcessCluster cluster) throws IOException {
     cluster.startCluster(1);
     cluster.addSpare();
     try (PomeloClient client = cluster.openClient()) {
@@ -84,7 +108,6 @@ class SurvivorPromotionTest {
           () -> assertThat(cluster.fetchView(3).getNode(3).hasGroup()).isTrue());
       admin.getCluster().changeSettings(Map.of("replacement-delay", "never"));
     }
-    cluster.startNode(2);
   }
 
   /** Returns the id of the survivor of group 0. */
