@@ -188,6 +188,13 @@ public final class MetadataRecovery {
                   topology.nodes().stream()
                       .filter(node -> !isPending() || !outdatedNodes.contains(node))
                       .toList()));
+    } else if (isPending() && topology.version() > metadata.getTopology().version()) {
+      // The controller and all groups have lost that topology, but nodes keep it until they see a
+      // higher version. An empty relocation publishes the surviving topology in such a version.
+      proposalPosition =
+          proposer.proposeCommand(
+              Relocation.COMMAND_TYPE,
+              new Relocation(RestoreGeneration.getFirstValue(generation), List.of()));
     } else if (isPending()) {
       proposalPosition =
           proposer.proposeCommand(

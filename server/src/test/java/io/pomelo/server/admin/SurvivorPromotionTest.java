@@ -11,7 +11,6 @@ import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
@@ -74,7 +73,6 @@ class SurvivorPromotionTest {
 
   /** Only the plan of node 3 has the replacement. */
   @Test
-  @ExpectedFailure(bug = "promotion-splits-topology", message = "replica_recovering")
   void nodesAndClientsHaveOneTopologyAfterAReplacementIsLost() throws IOException {
     try (InProcessCluster cluster = new InProcessCluster()) {
       replaceStoppedNode(cluster);
