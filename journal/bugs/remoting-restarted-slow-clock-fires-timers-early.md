@@ -7,4 +7,4 @@
   protocols. Checks of transactions wait too, and a first heartbeat waits for the running poll.
   [The design](../group-time.md) has the audit of the other reads.
 - **Test:** `WrongClockScenarioTest.delayCountsFromTheMajorityAfterARestartOfAllNodes`, and the seeds of that class.
-- **Cost:** a node that has read no peer's clock since its start cannot forward a relative delay to another broker group.
+- **Cost:** a node that has read no peer's clock since its start [takes the time of another broker group](connector-survivor-relays-no-checks.md).

@@ -34,6 +34,7 @@ final class ClockPoller {
   private boolean isPolling;
   private boolean hasPolled;
   private boolean hasMajority;
+  private int substituteIndex;
 
   /** When the clocks of a majority were first known. */
   private @Nullable Long majorityStartNanos;
@@ -128,26 +129,51 @@ final class ClockPoller {
     }
   }
 
+  /**
+   * A node whose group is removed, or has too few reachable nodes, still serves the other groups'
+   * queues. It takes the time of one of those.
+   */
   private CompletableFuture<Void> readPeerClocks(ClusterMetadata metadata) {
-    List<Integer> peerIds =
-        listClockNodes(metadata).stream()
-            .map(NodeMetadata::nodeId)
-            .filter(nodeId -> nodeId != gateway.getNodeId())
+    List<Integer> peerIds = listPeerIds(metadata, gateway.getGroupId());
+    List<Integer> otherGroupIds =
+        BrokerNames.listPlacementGroupIds(metadata).stream()
+            .filter(groupId -> groupId != gateway.getGroupId())
             .toList();
-    return ClientFuture.afterAll(
-            gateway.getRuntime(), peerIds.stream().map(this::readPeerClock).toList())
-        .thenCompose(_ -> updateMajority(peerIds));
+    return readClocks(peerIds)
+        .thenCompose(
+            _ -> {
+              if (otherGroupIds.isEmpty() || (!peerIds.isEmpty() && hasEnoughReadings(peerIds))) {
+                return updateMajority(peerIds);
+              }
+              List<Integer> substituteIds =
+                  listPeerIds(
+                      metadata,
+                      otherGroupIds.get(Math.floorMod(substituteIndex, otherGroupIds.size())));
+              return readClocks(substituteIds)
+                  .thenCompose(
+                      _ -> {
+                        substituteIndex += hasEnoughReadings(substituteIds) ? 0 : 1;
+                        return updateMajority(substituteIds);
+                      });
+            });
   }
 
-  /** A node of a removed group still forwards sends, and takes the time of a remaining one. */
-  private List<NodeMetadata> listClockNodes(ClusterMetadata metadata) {
-    List<NodeMetadata> nodes = metadata.listGroupNodes(gateway.getGroupId());
-    return nodes.isEmpty()
-        ? BrokerNames.listPlacementGroupIds(metadata).stream()
-            .findFirst()
-            .map(metadata::listGroupNodes)
-            .orElse(nodes)
-        : nodes;
+  private List<Integer> listPeerIds(ClusterMetadata metadata, int groupId) {
+    return metadata.listGroupNodes(groupId).stream()
+        .map(NodeMetadata::nodeId)
+        .filter(nodeId -> nodeId != gateway.getNodeId())
+        .toList();
+  }
+
+  private CompletableFuture<?> readClocks(List<Integer> nodeIds) {
+    return ClientFuture.afterAll(
+        gateway.getRuntime(), nodeIds.stream().map(this::readPeerClock).toList());
+  }
+
+  /** During a replacement, one of four nodes does not vote. */
+  private boolean hasEnoughReadings(List<Integer> peerIds) {
+    return clock.countReadings(peerIds)
+        >= Math.max(peerIds.size() / 2, Math.min(peerIds.size(), 1));
   }
 
   private CompletableFuture<Void> readPeerClock(int nodeId) {
@@ -159,8 +185,7 @@ final class ClockPoller {
 
   private CompletableFuture<Void> updateMajority(List<Integer> peerIds) {
     clock.retainNodes(peerIds);
-    // During a replacement, one of four nodes does not vote.
-    if (clock.getReadingCount() < Math.max(peerIds.size() / 2, Math.min(peerIds.size(), 1))) {
+    if (!hasEnoughReadings(peerIds)) {
       majorityStartNanos = null;
       hasMajority = hasLasted(leadershipStartNanos, SOLE_LEADER_NANOS);
       return readLeadership();

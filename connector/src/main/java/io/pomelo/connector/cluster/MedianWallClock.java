@@ -58,8 +58,8 @@ final class MedianWallClock implements Clock {
     offsetsByNodeId.keySet().retainAll(nodeIds);
   }
 
-  int getReadingCount() {
-    return offsetsByNodeId.size();
+  long countReadings(Collection<Integer> nodeIds) {
+    return nodeIds.stream().filter(offsetsByNodeId::containsKey).count();
   }
 
   /** Returns whether an even number of clocks is known, and the middle two disagree. */

@@ -1,10 +1,12 @@
 package io.pomelo.simulation.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.TransactionState;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.simulation.cluster.Machine;
@@ -101,6 +103,27 @@ class WrongClockScenarioTest {
     restartAllNodes(HOUR_MS, 4000);
     restart.run();
 
+    assertTimersArriveOnTimeAndInOrder();
+  }
+
+  /** Transaction checks and retries wait for the same clocks as a delay does. */
+  @Test
+  void nodeWithoutItsPeersTakesTheTimeOfAnotherGroup() {
+    cluster = new RemotingTopic(1, 2);
+    scenario = cluster.scenario;
+    runtime = cluster.topic.sender.process.getRuntime();
+    consumer = cluster.topic.startConsumer();
+    int ownerId =
+        cluster.topic.metadata.routeKey(KeyHash.hashKey(ORDER_KEY.getBytes(UTF_8))).groupId();
+    List<Machine> machines = scenario.cluster.getBrokerGroups().get(1 - ownerId).getMachines();
+    node = machines.getFirst();
+    var _ = scenario.beginMajorityOutage();
+    machines.stream().skip(1).forEach(Scenario::stopNode);
+    node.getClock().stepWallTime(-HOUR_MS);
+    openChannel();
+    scenario.runForMs(3000);
+
+    assertThat(sendTimer()).as("response code").isEqualTo(ResponseCode.SUCCESS);
     assertTimersArriveOnTimeAndInOrder();
   }
 
