@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.record.RecordContent;
+import io.pomelo.server.region.RegionStore;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +110,7 @@ class CodecPropertyTest {
 
       Optional<Encodable> value = codec.tryDecode(Unpooled.wrappedBuffer(bytes, 0, length));
 
-      if (value.isPresent() && EXTENDED_TYPES.contains(codec.toString())) {
+      if (value.isPresent() && isExtended(codec)) {
         // The bytes are a whole message of an earlier release, so none may be lost or misread.
         assertThat(Codec.encodeValue(value.get()))
             .as("seed %d", seed)
@@ -118,6 +119,12 @@ class CodecPropertyTest {
         assertThat(value).as("seed %d: %s", seed, codec).isEmpty();
       }
     }
+  }
+
+  /** The state of {@link RegionStore} is private, and shares its simple name with another type. */
+  private static boolean isExtended(Codec codec) {
+    return EXTENDED_TYPES.contains(codec.toString())
+        || RegionStore.class.equals(codec.type().getEnclosingClass());
   }
 
   @Test
