@@ -1,7 +1,57 @@
 # Open problems
 
-The state of 0.4.0, which is not released. "By reading" marks what no run has confirmed. [class-a-audit.md](class-a-audit.md) has the state of each loss and wrong answer of 0.3.0,
-and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads.
+The state of 0.5.0, which is not released. "By reading" marks what no run has confirmed. [class-a-audit.md](class-a-audit.md) has the state of each loss and wrong answer of 0.3.0,
+and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads. Nothing has been timed on 0.5.0: the figures are those of 0.4.0 with its first fixes.
+
+## Reproduced on 0.4.0, and not attempted
+
+**None of these has an expected-failure test or a file in `bugs/`.** Each cause is one piece of work.
+
+| Cause | Bugs |
+|---|---|
+| Quotas miss a move's bytes | History that a source keeps counts toward no quota; copied history counts as young; a waiting move erases the target's history |
+| Delivery depends on other groups | `remove-group` cuts off Remoting clients and their pulls; a proxy's reload ends failover; a group that has missed a split refuses consumers. Partly fixed: [a former group's outage](bugs/remoting-home-group-outage-stops-moved-queues.md) |
+| Partial compatibility with 0.3.0 | The conversion reorders timers; a sealed queue's timer overlaps its key; an old producer gets no checks after a removal; a slow old consumer delays others; a hanging call stalls a queue after a split, or before the finalization |
+| Unbounded waits | `dead-letter add` after a failed freeze; a failing orderly listener blocks `remove-group` |
+| Commands read one region's directory | `cluster secure` omits the standby's changed nodes, or the first region; `standby add` takes the primary's spare, and fails after `remove-spare`; a switchover splits the backups' history |
+| Unsafe defaults | `remove-group` deletes retained history; Spring acknowledges a single message after a rollback; `message find` exits with 0 on a partial result; two lost nodes elect a leader after a promotion; the migration omits some undecided transactions |
+| The console | Pages on a spare; which region serves it; the counts and groups of a move; a replaced node that stays down; unusual text |
+
+## Found since, and open
+
+Each has an expected-failure test, unless its file says otherwise.
+
+[move-enlarges-records-and-drops](bugs/move-enlarges-records-and-drops.md) (a loss),
+[partial-deletion-keeps-old-progress](bugs/partial-deletion-keeps-old-progress.md) (skipped messages),
+[raft-two-voters-during-replacement](bugs/raft-two-voters-during-replacement.md),
+[compaction-backoff-refuses-sends](bugs/compaction-backoff-refuses-sends.md),
+[removed-name-server-stalls-producers](bugs/removed-name-server-stalls-producers.md),
+[archive-successor-lacks-store](bugs/archive-successor-lacks-store.md),
+[deleted-topic-blocks-move](bugs/deleted-topic-blocks-move.md),
+[move-after-split-multiplies-index](bugs/move-after-split-multiplies-index.md),
+[remoting-fast-clock-of-two-delays-timers](bugs/remoting-fast-clock-of-two-delays-timers.md),
+[remoting-search-after-removal](bugs/remoting-search-after-removal.md),
+[remoting-broadcast-lite-pull-replays-child](bugs/remoting-broadcast-lite-pull-replays-child.md).
+
+## What the fixes of 0.5.0 leave
+
+By reading, and without tests. The workarounds that docs/known-issues.md has gained with 0.5.0 were not run.
+
+| Area | Remaining cases and leads |
+|---|---|
+| A move that one side has lost | A promotion that lacks a move loses its timers, transactions and copied backlog. Nothing is reattached after a lost gather or two further moves. The restore's check needs a running node. A loss in the middle of a chain of sources is not probed. A dead letter's original is acknowledged before the copy's standby has it. `CredentialVersionFile.scanLog` misses the update in command 159 |
+| Rejoin and adoption | A repeated command repeats plain messages. `adopt-group` starts at the backlog, recreates deleted topics, and can adopt a moved timer that the cluster has cancelled and purged. `RECALL_ATTEMPTS` is not repeated. There is no seeded test |
+| Regions | A restored cluster with a standby of its own merges the original's plan, since a plan names no restore generation. A node that misses three failovers stays at `log_diverged`. The finalization's check of the standby is only in the command. Settings do not reach the standby's spares |
+| Replacement and promotion | No comparison precedes the erasure of a controller replica or a drained group. A rolled-back node and an unerased former voter can elect a leader. A promotion drops a spare that only a plan lists. `CatchUpThrottle` keeps a commit position across restore generations |
+| Object storage | A group's first use of a `file:` store cannot tell an unmounted volume. A backup in a directory keeps its objects for `--keep-history` only. A restored cluster's hold starts at its first leader. Deletion waits for no replaced node, and no minority of the standby |
+| Splits and Remoting | A 4.x broadcast lite-pull consumer skips a child if its process first calls `maxOffset` of the finished parent. A follower that learns of a split late trusts an adopted offset. A pull at 0 is served if the master changes after a failed offset query. A substitute group without the controller does not learn of its second broker |
+| Layouts | Tens of thousands of subscriptions can time out a freeze. A replay reads a parent's index once for each child. Moves cut small topics' queues more often, which reorders selectors |
+| Topics and ids | Below format version 5, a controller's restart forgets unapplied deletions. A consumer of 0.4.0 does not subscribe to unreached topics. Attributes and settings wait for no group. A repeated cancellation can get `TIMER_NOT_FOUND` after the owner's purge |
+| Clocks and credentials | [Some local clock reads](group-time.md) remain. A node with a wrong clock and no peers can refuse its first send. A whole restore revives deleted credentials, with a warning. `add-spare --hosts` without `ca.key` writes no certificate |
+| Seen in tests | Netty reported leaks in `PeerMessenger` and `TailCache`. `PartialRestoreTest` once timed out after a promotion, at a high load |
+
+The fixes' costs are in their files; none is measured. The largest for users: a deletion or alteration of a topic fails while one of its groups is down; clients before 4.9.5 stay refused
+by a group that has served a removed broker; no object is deleted while a member is down; a spare without contact accepts only `admin`; and searches by time read whole entries.
 
 ## Losses, wrong answers and late timers that may have a fix
 
@@ -10,7 +60,7 @@ and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads.
 | [A search by `KEYS`](key-index.md) that is empty and incomplete, while the index is built or beyond its cap, reads as "no message" | An expected failure |
 | A member that joins, or a reset, during [`split-delay`](bugs/remoting-timers-late-after-rebalance.md) delays a queue | The first is an expected failure; the second is by reading |
 | A [failover](standby.md#remaining-work) can still lose a moved shard's consumed history if the source is short of disk space | No test |
-| A client of 0.3.0, or Remoting before 4.9.5, can reach [the wrong group](self-healing.md) if an operator reuses an address, or sets `spare-reuse=any-group` | By reading |
+| A client of 0.4.0 or earlier, or Remoting before 4.9.5, can reach [the wrong group](self-healing.md) if an operator reuses an address, or sets `spare-reuse=any-group` | By reading |
 | A pipelined Remoting send that a split reroutes during a probe can pass its predecessor. P2 excludes asynchronous sends | By reading |
 | A [paused reader of 0.3.0](bugs/upgrade-paused-old-reader-reorders-key.md) can reorder a key during the conversion of seals | A proof and an expected failure; one that starts during a gather has neither |
 | Ordered consumers of 0.4.0 on leaders of 0.3.0 get nothing after a split, until those are upgraded | The changelog says to upgrade the nodes first. No test |
@@ -30,7 +80,7 @@ and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads.
 |---|---|
 | T1, T16, T25 | [Missed](runs-0.4.md) for five minutes: 4, 0 and 29 of 30 windows at 130,000, 300,000 and 29,200/s. The second had 20% stolen time, and 80,000/s missed 11 windows. **The highest rate within limits is unknown**, and no gain over 0.1.0's latency is shown |
 | T5, T6, T8 | T5 is missed at 1.3 ms. **T6 has regressed**: a p99 of 434 ms, against 17 ms for 0.3.0 on the same machine. A killed leader costs 0.5 s at 29,200/s; at 300,000/s a backlog of 1 to 2 s remains, for an unknown reason |
-| T7, T19 | 44 million timers no longer fail sends, on tmpfs. [Compaction still copies them](bugs/storage-compaction-copies-live-timers.md), and its earlier start **made `timer-burst` worse at 20 GiB**, with 770,000 failed sends. That benchmark now has 40 GiB, where it passes. 24 groups reach 360,000 of 583,000 orders/s |
+| T7, T19 | 44 million timers no longer fail sends, on tmpfs. [Compaction still copies them](bugs/storage-compaction-copies-live-timers.md), and its earlier start **made `timer-burst` worse at 20 GiB**, with 770,000 failed sends. It passed with 40 GiB; the benchmark has 20 GiB again, and has not run since. 24 groups reach 360,000 of 583,000 orders/s |
 | T11, T12 | Missed. [24 groups](time-at-scale.md) carry 700,000/s at about 1.5 times the bare network's p99 in most windows, but at 13 s after a zone's loss. Saturation is 1.9 million/s, 72% of linear. 333 groups work; a fleet of 20,000 clients has not run |
 | T2 to T4, T9, T10, T13 to T15 | Not run since the speed work; T14's latency was missed ([restart](timer-restart.md)) |
 | T17 | Missed: [a fleet](peers-0.4.md) at 130,000/s had a p50 of 4.7 s and failed sends |
@@ -59,36 +109,35 @@ and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads.
 
 - **Unmeasured costs.** Half messages and Remoting timers of stock clients take a second commit; single runs on a busy machine [lost up to half](send-attempts.md#results-and-cost) of their rate. So do sends that overtake
   one of their key. Throughput on a full disk may fall, because compaction now copies small histories. References are a quarter larger. 40,000 stock sends a second are shown only in the simulator.
-  The index of `KEYS`, the topic metrics and Remoting's check of pauses are not timed.
+  The index of `KEYS` and Remoting's check of pauses are not timed.
 - The recall of a Remoting timer that was sent below format version 4 cancels it, but fails as unknown. An added group is at version 3 until all its members have reported.
 - Dead space is reclaimed before history only while live data is below half of the capacity. The default `memory-budget` assumes one node on a host.
 - `message get`, `message find` and `timer list` fail with `STORAGE_FAILURE` at a damaged record, and try no other replica.
 - `ScheduleCrashTest` runs only format versions 1 and 2. `StateDigest` compares the section `deletion-pass`, which it lists as local. Some checks of versions below 3 remain, because the simulator writes old data with them.
 - Each change's own gain is unknown for the handover from slow machines, the commit window, the followers' pacing, the smaller handovers and the cheaper Remoting sends. Most designs of features built only the chosen option.
 
-## Checks of this version
+## Checks of 0.4.0
 
 - Independent runs on real processes: [stock sends](stock-send-check.md), [splits and moves](growth-check.md), [positions and operations](operations-check.md), [spares](healing-check.md), [object storage](object-storage-check.md), [the standby](regions-check.md),
   [stock clients](stock-check.md), [histories of all three kinds of client](history-check-0.4.md), [the last features](release-features-check.md) and [the manual](manual-check.md). Each lists what it did not try. `tools/history-check` has the histories' harness.
 - [The final check](final-check-0.4.md) found no loss, reordering, uncommitted delivery or early timer in 2.2 million sends. It ran on a busy machine, and before the last changes to `standby rejoin` and the switchover.
 - [The reproducers of 0.2.0](reproducers-0.4.md) found one regression, which is fixed. They, the run of 35 minutes and the runs on separate machines precede the last changes.
 - Causes of failures in the suite are in [test-suite.md](test-suite.md). Unknown: one timeout in the set-up of the Remoting `StandbyRegionTest`. Inferred: `SelfHealingTest` and `GrowthLoadTest` (CPU time; both now run alone), `SplitTimerTest` (stale metadata) and `SubscriptionHistoryTest` (SIGHUP).
-- **None of the last three runs of `.ci/run` passed.** The last two each failed two tests by chance. [Three of those](test-changes.md#after-the-last-reading) are changed, and `SealConversionLoadTest` has not run in the suite since.
-  **`HomeGroupOutageTest` is open**: with client 4.9.8, a push consumer once got nothing for 70 s after its queue's last home node was killed. It may be a product bug, and was not examined.
-- `.ci/run` takes about 19 minutes, against a goal of 15. The linters end 90 s after the unit tests, and the process tests wait for them.
 - A rolling upgrade from 0.3.0, with a rollback, had no failed send and no violation at 28,900/s from the clients of both releases.
 
 ## Due
 
-- **A passing `.ci/run` on this commit.** No full run has covered it; it differs from the last run's in one test and the journal.
-- **Causes.** Unknown: `HomeGroupOutageTest`, the set-up of the Remoting `StandbyRegionTest`, and growth seeds 102703 and 200227.
+- **Expected-failure tests** for the first table, and for the other cases above that have none.
+- **Independent runs.** Six have covered the core, the clients, the operator's tools and the earlier fixes of 0.5.0. They found 28 bugs, three of them caused by those fixes. None has covered the confirmed topic changes, rejoin and adoption,
+  a move that one side has lost, the ids of moved records, the fencing of regions, the positions in a split's child, or the repairs of those three bugs.
+- **The reproducers of 0.4.0** ran only beside their own fixes, and not together on one commit. Four reject a correct fix: the old client on another broker's queue parses a table as JSON, the stale metadata needs `spare-reuse=any-group`,
+  the rejoin beside a lost group needs `--abandon-groups`, and the split topology needs the undone replacement. That of the adopted timers passes without reaching its check.
+- **Causes.** Unknown: the set-up of the Remoting `StandbyRegionTest`, and growth seeds 102703 and 200227.
   Only inferred: `SealConversionLoadTest`, `ArchivedTopicTest`, `GrowthLoadTest`, `SelfHealingTest`, `SplitTimerTest`, `StandbyCommandTest`, `SubscriptionHistoryTest`, the exhausted ports, and seeds 112, 101015 and 101143.
-- **A second reader** for [the last three changes of tests](test-changes.md#after-the-last-reading), and for the changes after 6edbe34a: the tag of `GrowthLoadTest`, the range in `FreePortsTest`, and the allowances for searches and pauses in `ArchivedTopicTest` and the history check.
-- **Independent runs** aimed at `replacement-paused-until`, `spare-reuse`, the replacement of a stalled disk, the refusal of redeliveries, moved history with a standby, the home group's outage, the topic metrics, the earlier compaction, the two limits on requests in large clusters,
-  and the last fixes of `standby rejoin` and the switchover. The final check and the reproducers must be repeated on this commit, on an idle machine.
-- **Reachable although unfinished:** the standby, object storage and the topic sizes. The replaced code is listed under [Unfinished](#unfinished).
-- **Journal files with options and their numbers** for `split-delay`, the topic statistics, `spare-reuse` and the limits on requests in large clusters. Each has only a section or a bug's file, and one option was built.
-- **Expected-failure tests** for the cases above that have none. docs/known-issues.md lacks the slower check-back storm, and several cases of the first table, such as the reused address and the moved history of a source that is short of space.
+  `DeterminismTest` and `PurgeCrashTest` exceed their 5 minutes at a load average above 100.
+- **[Weaker tests](test-changes.md#changes-for-050)** are not restored: the waits in `SealConversionLoadTest` and `ArchivedTopicTest`, and the repeated lock requests.
+- **Any product change gives the seeds another course.** The exception for seed 39 in `GrowthSeedsTest` then fails the build, and must be deleted.
+- **Journal files with options and their numbers** for `split-delay`, `spare-reuse` and the limits on requests in large clusters. Each has only a section or a bug's file, and one option was built.
 
 ## Open bugs
 
@@ -218,7 +267,7 @@ As of 0.3.0. [The audit](class-a-audit.md) has the present state of the further 
 
 ## Fixed
 
-In 0.4.0: [switchover-skipped-after-add-group](bugs/switchover-skipped-after-add-group.md),
+The changelog has the fixes of 0.5.0. Before them: [switchover-skipped-after-add-group](bugs/switchover-skipped-after-add-group.md),
 [core-redelivery-overlaps-key-in-drop-topic](bugs/core-redelivery-overlaps-key-in-drop-topic.md),
 [storage-snapshots-loop-on-a-full-disk](bugs/storage-snapshots-loop-on-a-full-disk.md),
 [growth-two-cuts-break-colocation](bugs/growth-two-cuts-break-colocation.md),
