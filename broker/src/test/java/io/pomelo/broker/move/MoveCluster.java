@@ -190,6 +190,11 @@ final class MoveCluster implements AutoCloseable {
     }
   }
 
+  void alterTopic(TopicConfig config) {
+    published = published.alterTopic(TOPIC, config);
+    synchronizeMetadata();
+  }
+
   void deleteTopic(String name) {
     published = published.deleteTopic(name);
   }

@@ -1,12 +1,14 @@
 package io.pomelo.broker.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.broker.Broker;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.TopicConfig;
@@ -172,6 +174,60 @@ class FullDiskScenarioTest {
     }
 
     brokers.assertBodies(orders, expected);
+  }
+
+  @Test
+  void sendsResumeAfterAPauseBetweenCompactionPasses() {
+    assertSendsResumeAfterPause(/* pausesDuringPass= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "compaction-backoff-refuses-sends",
+      message = "(?s)send after the acknowledgement.*disk-budget allows")
+  void sendsResumeAfterAPauseDuringACompactionPass() {
+    assertSendsResumeAfterPause(/* pausesDuringPass= */ true);
+  }
+
+  /** Timers retain the start of the log, so only compaction frees the acknowledged backlog. */
+  private void assertSendsResumeAfterPause(boolean pausesDuringPass) {
+    String body = "x".repeat(60_000);
+    stock.acknowledgeUpTo(0);
+    long dueMs = brokers.getWallTimeMs() + 7_200_000;
+    for (int round = 0; round < 3; round++) {
+      assertThatThrownBy(
+              () -> {
+                for (int count = 0; count < 200; count++) {
+                  producer.send(
+                      TestMessage.of(orders, "t", body.substring(0, 10_000))
+                          .withDeliverAtMs(dueMs));
+                  sendBody(body);
+                }
+              })
+          .hasMessageContaining("disk-budget allows");
+      group.runFor(3000);
+    }
+    assertSendIsRefused("disk-budget allows");
+
+    group.runUntil(
+        "all nodes are paused",
+        5000,
+        () -> {
+          group.getNodes().stream()
+              .filter(node -> node.getMachine().getDiskStatus().isCompacting() == pausesDuringPass)
+              .forEach(node -> node.setPaused(true));
+          return group.getNodes().stream().noneMatch(SimulatedNode::isRunning);
+        });
+    group.runFor(25_000);
+    group.clearFaults();
+    group.runFor(3000);
+    stock.acknowledgeUpTo(
+        brokers.getBroker().getQueues().getIndexStore().getEndOffset(orders.topicId()));
+    group.runFor(10_000);
+
+    assertThatCode(() -> new TestProducer(brokers, "").send(TestMessage.of(orders, "a", "resumed")))
+        .as("send after the acknowledgement")
+        .doesNotThrowAnyException();
   }
 
   private void sendBody(String body) {

@@ -1,18 +1,23 @@
 package io.pomelo.simulation.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.SendResult;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
+import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.server.layout.ClusterShape;
 import io.pomelo.simulation.cluster.ClusterOperator;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.kernel.RecoveryPath;
+import io.pomelo.simulation.stock.RemotingPorts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -51,6 +56,19 @@ class RemovedNodeScenarioTest {
       assertThat(requestMetadata(getMachine(0))).isEqualTo(ErrorCode.REPLICA_UNAVAILABLE);
       scenario.runForMs(100);
     }
+  }
+
+  @Test
+  void removedNodeThatReachesTheClusterRoutesNoProducerToItself() {
+    assertRouteOmitsRemovedNode(/* isPartitioned= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "removed-name-server-stalls-producers",
+      message = "(?s)route from the removed node.*brokerAddrs")
+  void removedNodeThatReachesNoNodeRoutesNoProducerToItself() {
+    assertRouteOmitsRemovedNode(/* isPartitioned= */ true);
   }
 
   @Test
@@ -102,6 +120,34 @@ class RemovedNodeScenarioTest {
     assertThat(topic.getEndOffset(Scenario.getReplica(scenario.awaitLeader()).getStateMachine()))
         .isEqualTo(CLIENT_COUNT);
     scenario.checkPromises();
+  }
+
+  /** A refusal and a closed connection have an empty body, and therefore pass. */
+  private void assertRouteOmitsRemovedNode(boolean isPartitioned) {
+    ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 1);
+    Runnable restart = removeFounders();
+    Machine removed = getMachine(0);
+    if (isPartitioned) {
+      // The adapter must still reach its own node.
+      Scenario.blockLinks(
+          removed,
+          scenario.cluster.getMachines().stream()
+              .filter(machine -> !machine.equals(removed))
+              .toList());
+    }
+    scenario.cluster.addObserver(new RemotingPorts(scenario.cluster));
+    restart.run();
+    scenario.runForMs(10_000);
+
+    String route =
+        new ScriptedRemotingClient(scenario, topic.sender, removed)
+            .sendRequest(RequestCode.GET_ROUTEINFO_BY_TOPIC, Map.of("topic", "scripted"))
+            .body()
+            .toString(UTF_8);
+
+    assertThat(route)
+        .as("route from the removed node")
+        .doesNotContain(removed.getHost().getName() + ":");
   }
 
   private void assertNewClientsSend(ScriptedTopic topic) {
