@@ -136,6 +136,7 @@ by a group that has served a removed broker; no object is deleted while a member
   Only inferred: `SealConversionLoadTest`, `ArchivedTopicTest`, `GrowthLoadTest`, `SelfHealingTest`, `SplitTimerTest`, `StandbyCommandTest`, `SubscriptionHistoryTest`, the exhausted ports, and seeds 112, 101015 and 101143.
   `DeterminismTest` and `PurgeCrashTest` exceed their 5 minutes at a load average above 100.
 - **[Weaker tests](test-changes.md#changes-for-050)** are not restored: the waits in `SealConversionLoadTest` and `ArchivedTopicTest`, and the repeated lock requests.
+- **Duplicated code:** `LogComparison` and `DivergenceDetector`, and the set-ups of the rejoin's tests.
 - **Any product change gives the seeds another course.** The exception for seed 39 in `GrowthSeedsTest` then fails the build, and must be deleted.
 - **Journal files with options and their numbers** for `split-delay`, `spare-reuse` and the limits on requests in large clusters. Each has only a section or a bug's file, and one option was built.
 

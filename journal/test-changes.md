@@ -602,10 +602,31 @@ It also read the remaining tests that have lost more than 10 lines since 5511819
 
 ## After the last reading
 
-No second reader has seen these changes. Each test failed once in the suite, at e465c78f or 92c36efd.
+Each test failed once in the suite, at e465c78f or 92c36efd.
 
 | Test | Failure | Change |
 |---|---|---|
 | `OffsetSequenceTest`, `RequestSequenceTest` | A lock request on the busy machine got the new error after 850 ms | They repeat it up to six times, as the stock client would. Their assertions on the locks are unchanged |
 | `ArchivedTopicTest` | After a restore, a split topic's lag was 6,263 instead of 6,200. The inferred cause is the documented estimate for an index that is not read within a second | It waits for the exact value |
 | `SealConversionLoadTest` | A key's first two messages were handled in reverse order. Its gRPC consumer group was not FIFO, so nothing promised that order. That this is the only cause is inferred | The group is FIFO. It then got no new message in 70 s before the conversion, presumably behind the sealed queues' open transactions, so that step now waits for any message. The final assertions are unchanged |
+
+## Changes for 0.5.0
+
+Models that wrote none of these changes read them, including those of the previous section.
+
+| Test | Verdict |
+|---|---|
+| `SealConversionLoadTest`'s first wait, `ArchivedTopicTest`'s wait for the lag, the repeated lock requests of `OffsetSequenceTest` and `RequestSequenceTest` | **Weaker, and not restored** |
+| `PartialSubscriptionScenarioTest`: a missed deletion | Narrower. It stops three nodes instead of two; the former fault shows [a bug](bugs/partial-deletion-keeps-old-progress.md), and is an expected failure |
+| `PendingOperationTest` | Narrower: one queue in one group replaces four in two, because the former sequence is now refused |
+| `CodecPropertyTest` | Narrower: three more types may end early, as those of 0.4.0 do, but must encode to the same prefix |
+| `ManyQueuesTest` | Narrower: an explicit quota replaces the automatic one, whose refusal is documented |
+| `ObjectStorageTest` | Narrower: it no longer has an outage with lagging uploads, which gave `DISK_FULL` and no loss |
+| `PullConsumerScenarioTest` | Narrower: it avoids the first rebalance, whose replay has its own expected failure |
+| `OffsetSequenceTest`: a new broadcast consumer | Narrower: it pulls the parent first, as a stock client does |
+| `AutomaticReplacementScenarioTest`: five replicas | The stopped nodes are no longer a whole zone, which is not replaced. One reader found that narrower, and one as strict |
+| `ArchivedTopicTest`, `MonitoringTest`, `ClientCommandsTest`, `AuthorizationTest`, `PositionRun` | They lose the checks of the removed pause and statistics, and the first has no connected members |
+| `ReleasedDataTest` | As strict, except that it strips whitespace from bodies. Its new fixture of 0.4.0 was not inspected |
+| `ResetOperationScenarioTest`, `ResetFaultScenarioTest`, `ControllerTest`, `AttemptTrackingTest`, `LogTimeSearchTest`, `QueueMeterTest`, `TopicLimitsTest`, `MoveCostScenarioTest`, `GroupAdoptionTest`, `ClusterBackupTest`, `ElectionTest`, `NettyRuntimeTest`, `RequestScript`, `SecondRegion`, `GrpcTarget`, `Simulation` | As strict or stricter |
+
+No second reader has seen two changes. `CodecPropertyTest` also lets the `regions` file end early. `GrowthSeedsTest` leaves seed 39 to an expected failure, because it reaches [an open bug](bugs/raft-two-voters-during-replacement.md).
