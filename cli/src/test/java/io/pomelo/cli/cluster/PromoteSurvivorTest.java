@@ -164,6 +164,9 @@ class PromoteSurvivorTest {
   void waitsForAnAddedGroupThatOnlyTheClusterDirectoryKnows() throws Exception {
     cluster.stopNode(2);
     cluster.addGroups(1);
+    // An alteration returns once group 1 has the metadata. Otherwise, no log keeps the addition.
+    runOnCluster("topic create refunds --queues 2").parseJson();
+    runOnCluster("topic alter refunds --retention 1d").parseJson();
     cluster.killNodes(List.of(0, 1, 3, 4, 5));
     fileSystem.deleteRecursively(cluster.getDataDirectory(1));
     cluster.restartNodes(List.of(1, 2));
