@@ -42,7 +42,7 @@ By reading, and without tests. The workarounds that docs/known-issues.md has gai
 | A move that one side has lost | A promotion that lacks a move loses its timers, transactions and copied backlog. Nothing is reattached after a lost gather or two further moves. The restore's check needs a running node. A loss in the middle of a chain of sources is not probed. A dead letter's original is acknowledged before the copy's standby has it. `CredentialVersionFile.scanLog` misses the update in command 159 |
 | Rejoin and adoption | A repeated command repeats plain messages. `adopt-group` starts at the backlog, recreates deleted topics, and can adopt a moved timer that the cluster has cancelled and purged. `RECALL_ATTEMPTS` is not repeated. There is no seeded test |
 | Regions | A restored cluster with a standby of its own merges the original's plan, since a plan names no restore generation. A node that misses three failovers stays at `log_diverged`. The finalization's check of the standby is only in the command. Settings do not reach the standby's spares |
-| Replacement and promotion | No comparison precedes the erasure of a controller replica or a drained group. A rolled-back node and an unerased former voter can elect a leader. A promotion drops a spare that only a plan lists. `CatchUpThrottle` keeps a commit position across restore generations |
+| Replacement and promotion | No comparison precedes the erasure of a controller replica or a drained group. A rolled-back node and an unerased former voter can elect a leader. A promotion silently drops a spare that only a plan lists, and (reproduced) an added group that has not applied any metadata yet. `CatchUpThrottle` keeps a commit position across restore generations |
 | Object storage | A group's first use of a `file:` store cannot tell an unmounted volume. A backup in a directory keeps its objects for `--keep-history` only. A restored cluster's hold starts at its first leader. Deletion waits for no replaced node, and no minority of the standby |
 | Splits and Remoting | A 4.x broadcast lite-pull consumer skips a child if its process first calls `maxOffset` of the finished parent. A follower that learns of a split late trusts an adopted offset. A pull at 0 is served if the master changes after a failed offset query. A substitute group without the controller does not learn of its second broker |
 | Layouts | Tens of thousands of subscriptions can time out a freeze. A replay reads a parent's index once for each child. Moves cut small topics' queues more often, which reorders selectors |
@@ -130,8 +130,9 @@ by a group that has served a removed broker; no object is deleted while a member
 - **Expected-failure tests** for the first table, and for the other cases above that have none.
 - **Independent runs.** Six have covered the core, the clients, the operator's tools and the earlier fixes of 0.5.0. They found 28 bugs, three of them caused by those fixes. None has covered the confirmed topic changes, rejoin and adoption,
   a move that one side has lost, the ids of moved records, the fencing of regions, the positions in a split's child, or the repairs of those three bugs.
-- **The reproducers of 0.4.0** ran only beside their own fixes, and not together on one commit. Four reject a correct fix: the old client on another broker's queue parses a table as JSON, the stale metadata needs `spare-reuse=any-group`,
-  the rejoin beside a lost group needs `--abandon-groups`, and the split topology needs the undone replacement. That of the adopted timers passes without reaching its check.
+- **The reproducers of 0.4.0** ran once together, on 864b6025 and a busy machine: 59 of 80 pass, 18 show a bug of the first table, and three reject a fix and passed only in adapted form or in tests.
+  Of those three, the old client on another broker's queue parses a table as JSON, the stale metadata needs `spare-reuse=any-group`, and the rejoin beside a lost group needs `--abandon-groups`.
+  Three passes show no fix: the adopted timers' script reaches no check, and nobody has worked on the copied history's age or the removed nodes' pulls.
 - **Causes.** Unknown: the set-up of the Remoting `StandbyRegionTest`, and growth seeds 102703 and 200227.
   Only inferred: `SealConversionLoadTest`, `ArchivedTopicTest`, `GrowthLoadTest`, `SelfHealingTest`, `SplitTimerTest`, `StandbyCommandTest`, `SubscriptionHistoryTest`, the exhausted ports, and seeds 112, 101015 and 101143.
   `DeterminismTest` and `PurgeCrashTest` exceed their 5 minutes at a load average above 100.

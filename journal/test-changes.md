@@ -629,4 +629,5 @@ Models that wrote none of these changes read them, including those of the previo
 | `ReleasedDataTest` | As strict, except that it strips whitespace from bodies. Its new fixture of 0.4.0 was not inspected |
 | `ResetOperationScenarioTest`, `ResetFaultScenarioTest`, `ControllerTest`, `AttemptTrackingTest`, `LogTimeSearchTest`, `QueueMeterTest`, `TopicLimitsTest`, `MoveCostScenarioTest`, `GroupAdoptionTest`, `ClusterBackupTest`, `ElectionTest`, `NettyRuntimeTest`, `RequestScript`, `SecondRegion`, `GrpcTarget`, `Simulation` | As strict or stricter |
 
-No second reader has seen two changes. `CodecPropertyTest` also lets the `regions` file end early. `GrowthSeedsTest` leaves seed 39 to an expected failure, because it reaches [an open bug](bugs/raft-two-voters-during-replacement.md).
+No second reader has seen three changes. `PromoteSurvivorTest` lets the added group apply its metadata before the kill: without that, the promotion can [undo the addition](bugs/promotion-splits-topology.md).
+`CodecPropertyTest` also lets the `regions` file end early. `GrowthSeedsTest` leaves seed 39 to an expected failure, because it reaches [an open bug](bugs/raft-two-voters-during-replacement.md).
