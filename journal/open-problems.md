@@ -127,6 +127,11 @@ by a group that has served a removed broker; no object is deleted while a member
 
 ## Due
 
+- **`.ci/run`** passed once, on f0da9077. Later commits change only the journal, and have had no full run. Several failures on an overloaded machine are only attributed to its load.
+- **Files in `bugs/`.** 44 reproduced bugs of 0.4.0 are named in none. Some are open, and others are fixed under another name, such as those of clocks and of moved ids. Each needs its name in a file.
+- **A second reading** of all 108 tests, checkers and benchmarks that have lost lines: [test-changes.md](test-changes.md) has not been compared with that list, which includes `SplitTimerTest`, `FixedSeedsTest`, `benchmarks/grpc` and `benchmarks/rocketmq-clients`.
+- **Failing tests for fixes.** The rejoin's moved history, promotion and rebuild have only reproducers and `LogForkTest`. A new leader's limit on its commit position, and several clock paths, have no test of their own.
+- **The README** names only the worst open bugs; docs/known-issues.md lacks those of the console and the migration.
 - **Expected-failure tests** for the first table, and for the other cases above that have none.
 - **Independent runs.** Six have covered the core, the clients, the operator's tools and the earlier fixes of 0.5.0. They found 28 bugs, three of them caused by those fixes. None has covered the confirmed topic changes, rejoin and adoption,
   a move that one side has lost, the ids of moved records, the fencing of regions, the positions in a split's child, or the repairs of those three bugs.
