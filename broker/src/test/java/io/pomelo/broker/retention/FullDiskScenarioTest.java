@@ -8,7 +8,6 @@ import io.pomelo.broker.Broker;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.TopicConfig;
@@ -182,9 +181,6 @@ class FullDiskScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "compaction-backoff-refuses-sends",
-      message = "(?s)send after the acknowledgement.*disk-budget allows")
   void sendsResumeAfterAPauseDuringACompactionPass() {
     assertSendsResumeAfterPause(/* pausesDuringPass= */ true);
   }

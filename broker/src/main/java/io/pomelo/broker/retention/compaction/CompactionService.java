@@ -39,6 +39,12 @@ public final class CompactionService implements BrokerComponent {
   private static final long MIN_RETRY_DELAY_MS = 250;
   private static final int RETRY_DELAY_FACTOR = 4;
 
+  /** A pause of the process or a saturated CPU can make one pass arbitrarily long. */
+  private static final long MAX_RETRY_DELAY_MS = 30_000;
+
+  /** Replaces that bound while space is short, since sends may be refused until the next pass. */
+  private static final long MAX_SHORTAGE_RETRY_DELAY_MS = 2000;
+
   /** Multiplies that delay when the only purpose of a pass is to shrink the compacted files. */
   private static final int MAINTENANCE_DELAY_FACTOR = 40;
 
@@ -80,6 +86,7 @@ public final class CompactionService implements BrokerComponent {
   private long passStartMs;
   private long passEndMs;
   private long retryDelayMs;
+  private long passEndLogPosition;
 
   /** The applied position of the latest maintenance pass. */
   private long maintainedPosition = -1;
@@ -191,7 +198,7 @@ public final class CompactionService implements BrokerComponent {
     }
     releasedPosition = startPosition;
     // Until the originals of the previous pass are deleted, there may be no space for more copies.
-    if (store.needsCheckpoint() || nowMs - passEndMs < retryDelayMs) {
+    if (store.needsCheckpoint() || isRetryDelayed(nowMs)) {
       return;
     }
     followsDeletion = false;
@@ -230,6 +237,20 @@ public final class CompactionService implements BrokerComponent {
     }
   }
 
+  /** The delay also ends once the log has grown by as much as a pass must free. */
+  private boolean isRetryDelayed(long nowMs) {
+    long elapsedMs = nowMs - passEndMs;
+    return elapsedMs < retryDelayMs
+        && (elapsedMs < MAX_SHORTAGE_RETRY_DELAY_MS
+            || (!diskUsage.isShortOfSpace()
+                && context.logRetention().getEndPosition() - passEndLogPosition
+                    < computeMinFreedBytes()));
+  }
+
+  private long computeMinFreedBytes() {
+    return (long) (meter.getCapacityBytes() * MIN_FREED_SHARE);
+  }
+
   private void startPass(long endPosition, double copyCost, long nowMs) {
     long segmentSize = context.logRetention().getSegmentSize();
     CompactionGoal goal =
@@ -238,9 +259,7 @@ public final class CompactionService implements BrokerComponent {
             requiredPosition,
             Math.max(releasedPosition, Math.min(endPosition, store.getOlderCheckpointPosition())),
             copyCost,
-            /* minFreedBytes= */ followsDeletion
-                ? segmentSize
-                : (long) (meter.getCapacityBytes() * MIN_FREED_SHARE),
+            /* minFreedBytes= */ followsDeletion ? segmentSize : computeMinFreedBytes(),
             /* maxCopiedBytes= */ Math.max(
                 segmentSize / 4,
                 DiskPolicy.computeCompactionSpaceBytes(
@@ -264,6 +283,7 @@ public final class CompactionService implements BrokerComponent {
     unfinishedPass = hasChanged ? pass : null;
     pass = null;
     passEndMs = nowMs;
+    passEndLogPosition = context.logRetention().getEndPosition();
     retryDelayMs = hasChanged ? 0 : computeDelayMs();
     if (hasChanged) {
       // The limits of one pass may have left work for the next.
@@ -288,7 +308,8 @@ public final class CompactionService implements BrokerComponent {
   }
 
   private long computeDelayMs() {
-    return Math.max(MIN_RETRY_DELAY_MS, RETRY_DELAY_FACTOR * (passEndMs - passStartMs));
+    return Math.clamp(
+        RETRY_DELAY_FACTOR * (passEndMs - passStartMs), MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
   }
 
   private long readMonotonicMs() {
