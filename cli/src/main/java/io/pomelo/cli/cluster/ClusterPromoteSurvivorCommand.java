@@ -99,10 +99,19 @@ final class ClusterPromoteSurvivorCommand implements Callable<Integer> {
     force.requireConfirmation(
         "The lost nodes must never run on their old data again. Accept this loss?");
     output.getErr().println("Waiting for a second copy of the data...");
-    promotion.promoteSurvivors(timeout);
+    List<SurvivorPromotion.Survivor> promotedSurvivors = promotion.promoteSurvivors(timeout);
+    for (SurvivorPromotion.Survivor survivor : promotion.getSurvivors()) {
+      if (!promotedSurvivors.contains(survivor)) {
+        output
+            .getErr()
+            .printf(
+                "Node %d was not promoted, because %s has elected a leader meanwhile.%n",
+                survivor.nodeId(), ClusterView.describeGroup(survivor.groupId()));
+      }
+    }
     output.printRows(
         "promotions",
-        promotion.getSurvivors().stream()
+        promotedSurvivors.stream()
             .map(
                 survivor ->
                     new PromotionRow(

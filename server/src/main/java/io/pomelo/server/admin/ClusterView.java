@@ -105,12 +105,18 @@ public record ClusterView(
 
   /** Returns whether too few running members vote for an election, and none follows a leader. */
   boolean lacksMajority(int groupId) {
+    return !isLeaderKnown(groupId) && !hasVotingMajority(groupId);
+  }
+
+  /** Returns whether most members run, and are no learners. */
+  boolean hasVotingMajority(int groupId) {
     List<NodeMetadata> members = listMembers(groupId);
-    List<ReplicaSummary> replicas =
-        members.stream().flatMap(member -> findReplica(groupId, member).stream()).toList();
-    return !isLeaderKnown(groupId)
-        && 2 * replicas.stream().filter(replica -> replica.role() != NodeRole.LEARNER).count()
-            <= members.size();
+    long voterCount =
+        members.stream()
+            .flatMap(member -> findReplica(groupId, member).stream())
+            .filter(replica -> replica.role() != NodeRole.LEARNER)
+            .count();
+    return 2 * voterCount > members.size();
   }
 
   /** Unlike {@link #findLeader}, this includes a leader that does not serve yet. */

@@ -97,21 +97,21 @@ public final class SurvivorPromotion {
     return survivors;
   }
 
-  /** Returns when each group serves again, which needs a second copy of its data. */
-  public void promoteSurvivors(Duration timeout) throws IOException {
+  /**
+   * Returns the promoted survivors when each group serves again, which needs a second copy of its
+   * data. The result omits a group that has elected a leader since {@link #preparePromotion}.
+   */
+  public List<Survivor> promoteSurvivors(Duration timeout) throws IOException {
     ConcurrentTasks.runForEach(
         view.reports().keySet(),
         nodeId -> view.createClient(view.getNode(nodeId)).sendPlan(view.plan()));
+    List<Survivor> promotedSurvivors = new ArrayList<>();
     for (Survivor survivor : survivors) {
-      try (RemoteReplica replica =
-          new RemoteReplica(view, survivor.groupId(), view.getNode(survivor.nodeId()))) {
-        // A survivor that was elected just before the outage has never served, and so reports no
-        // leader. It accepts a promotion only after it has stepped down.
-        Membership membership = createMembership(survivor.groupId(), survivor.nodeId());
-        Retries.runWithRetries(STEP_DOWN_TIMEOUT, () -> replica.forceMembership(membership));
+      if (tryForceMembership(survivor)) {
+        promotedSurvivors.add(survivor);
       }
     }
-    for (Survivor survivor : survivors) {
+    for (Survivor survivor : promotedSurvivors) {
       int groupId = survivor.groupId();
       Retries.runWithRetries(
           REPLICA_START_TIMEOUT,
@@ -132,11 +132,32 @@ public final class SurvivorPromotion {
         survivors.stream()
             .map(survivor -> HostPort.parse(view.getNode(survivor.nodeId()).clientAddress()))
             .toList());
+    return promotedSurvivors;
+  }
+
+  /** Returns false if the survivor refuses, and its group has a leader. */
+  private boolean tryForceMembership(Survivor survivor) throws IOException {
+    int groupId = survivor.groupId();
+    try (RemoteReplica replica =
+        new RemoteReplica(view, groupId, view.getNode(survivor.nodeId()))) {
+      // A survivor that was elected just before the outage has never served, and so reports no
+      // leader. It accepts a promotion only after it has stepped down.
+      Membership membership = createMembership(groupId, survivor.nodeId());
+      Retries.runWithRetries(STEP_DOWN_TIMEOUT, () -> replica.forceMembership(membership));
+      return true;
+    } catch (IOException e) {
+      // Restored replicas report no votes, but can elect a leader unanimously.
+      if (view.fetchGroup(groupId).findLeader(groupId).isEmpty()) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /**
-   * A group with a running majority, such as one that has just restarted, needs no promotion unless
-   * it fails to elect a leader within {@link #ELECTION_TIMEOUT}.
+   * Waits up to {@link #ELECTION_TIMEOUT} until exactly the groups with a voting majority have a
+   * leader. One that has just restarted is about to elect a leader, and one that has just lost its
+   * majority still reports a leader for an election timeout.
    */
   private static ClusterView awaitElections(ClusterView view, List<Integer> groupIds) {
     AtomicReference<ClusterView> latestView = new AtomicReference<>(view);
@@ -146,13 +167,14 @@ public final class SurvivorPromotion {
           () -> {
             ClusterView current = latestView.get();
             if (groupIds.stream()
-                .anyMatch(id -> !current.isLeaderKnown(id) && !current.lacksMajority(id))) {
+                .anyMatch(id -> current.isLeaderKnown(id) != current.hasVotingMajority(id))) {
               latestView.set(current.fetchAllGroups());
-              throw new IOException("an election is in progress");
+              throw new IOException("an election or a step-down is pending");
             }
           });
     } catch (IOException ignored) {
-      // The voters cannot elect a leader, so only a promotion can restart their group.
+      // Either the voters cannot elect a leader, so that only a promotion can restart their group,
+      // or the leader has a majority that includes a replaced node.
     }
     return latestView.get();
   }

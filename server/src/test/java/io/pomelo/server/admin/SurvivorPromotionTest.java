@@ -17,6 +17,11 @@ import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeHealth;
+import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.server.admin.SurvivorPromotion.Survivor;
 import io.pomelo.server.config.HostPort;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -24,6 +29,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -48,6 +54,44 @@ class SurvivorPromotionTest {
           .promoteSurvivors(InProcessCluster.TIMEOUT);
 
       assertThat(hasRefused).isTrue();
+      cluster.awaitHealth();
+    }
+  }
+
+  /** The view is that of the second before the controller's leader steps down. */
+  @Test
+  void promotionIncludesAControllerWhoseLeaderHasLostItsMajority() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster()) {
+      cluster.startCluster(1);
+      cluster.eraseNodes(0, 1);
+      awaitLeaderLoss(cluster);
+
+      SurvivorPromotion promotion =
+          SurvivorPromotion.preparePromotion(
+              reportSurvivorAsControllerLeader(cluster.fetchView(2)), List.of(), List.of());
+
+      assertThat(promotion.getSurvivors())
+          .extracting(Survivor::groupId)
+          .containsExactly(0, ClusterView.CONTROLLER);
+      promotion.promoteSurvivors(InProcessCluster.TIMEOUT);
+      cluster.awaitHealth();
+    }
+  }
+
+  @Test
+  void promotionSkipsGroupsThatElectALeaderAfterItsPreparation() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster()) {
+      cluster.startCluster(1);
+      cluster.stopNode(0);
+      cluster.eraseNodes(1);
+      awaitLeaderLoss(cluster);
+      SurvivorPromotion promotion =
+          SurvivorPromotion.preparePromotion(cluster.fetchView(2), List.of(), List.of());
+      cluster.startNode(0);
+      cluster.awaitHealth();
+
+      assertThat(promotion.promoteSurvivors(InProcessCluster.TIMEOUT)).isEmpty();
+
       cluster.awaitHealth();
     }
   }
@@ -108,13 +152,17 @@ class SurvivorPromotionTest {
     }
   }
 
-  /** Returns the id of the survivor of group 0. */
-  private static int promoteGroup(InProcessCluster cluster) throws IOException {
+  private static void awaitLeaderLoss(InProcessCluster cluster) {
     InProcessCluster.awaitAssertion(
         () -> {
           ClusterView view = cluster.fetchView(2);
           assertThat(view.listRaftGroupIds()).noneMatch(view::isLeaderKnown);
         });
+  }
+
+  /** Returns the id of the survivor of group 0. */
+  private static int promoteGroup(InProcessCluster cluster) throws IOException {
+    awaitLeaderLoss(cluster);
     SurvivorPromotion promotion =
         SurvivorPromotion.preparePromotion(cluster.fetchView(2), List.of(), List.of());
     promotion.promoteSurvivors(InProcessCluster.TIMEOUT);
@@ -127,6 +175,32 @@ class SurvivorPromotionTest {
           .newProducer(ProducerOptions.DEFAULT.withSendTimeout(InProcessCluster.TIMEOUT))
           .send(Message.builder("orders").build());
     }
+  }
+
+  private static ClusterView reportSurvivorAsControllerLeader(ClusterView view) {
+    Map<Integer, NodeHealth> reports = new HashMap<>(view.reports());
+    NodeStatus status = reports.get(2).status();
+    ReplicaSummary controller = status.controller();
+    NodeStatus leaderStatus =
+        new NodeStatus(
+            status.node(),
+            status.pid(),
+            status.wallTimeMs(),
+            status.dataDirectory(),
+            status.rocketMqAddress(),
+            status.httpAddress(),
+            status.clusterId(),
+            status.broker(),
+            new ReplicaSummary(
+                NodeRole.LEADER,
+                controller.term(),
+                2,
+                controller.appliedPosition(),
+                controller.commitPosition()),
+            status.plan(),
+            status.version());
+    reports.put(2, new NodeHealth(leaderStatus, List.of(), List.of(), "", null));
+    return new ClusterView(view.connector(), view.plan(), reports);
   }
 
   /** The topology keeps its version, so the nodes do not adopt the proxy's address. */
