@@ -1,16 +1,20 @@
 package io.pomelo.raft;
 
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.replication.FollowerProgress;
 import io.pomelo.raft.replication.Leader;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Changes a leader's membership, one node at a time, until its voters are the target nodes. A node
- * joins as a learner, which the leader promotes once it has caught up. Only then does another
- * leave.
+ * joins as a learner. Once it has caught up, it replaces a surplus voter through a joint
+ * membership, or else the leader promotes it.
  */
 final class MembershipReconciler {
   private final Replica<?> replica;
@@ -50,7 +54,7 @@ final class MembershipReconciler {
       return;
     } else if (!absentIds.isEmpty()) {
       replica.addNode(absentIds.getFirst());
-    } else {
+    } else if (!tryReplaceVoter(leader, membership)) {
       surplusIds.stream()
           .filter(nodeId -> isRemovable(nodeId, leader, membership))
           .findFirst()
@@ -64,9 +68,40 @@ final class MembershipReconciler {
   }
 
   /**
-   * A voter that is silent or stores nothing leaves just before its successor is promoted. In the
-   * other order, a group of three would need three of four voters, and the successor's failure
-   * would stop it for good.
+   * Two single changes would pass through two voters or four, where one failure beside that of the
+   * replaced voter stops a group of three. The joint membership has the majorities of both.
+   */
+  private boolean tryReplaceVoter(Leader leader, Membership membership) {
+    Optional<Integer> successorId = findSuccessorId(leader, membership);
+    if (replica.getFormatVersion() < FormatVersion.V5
+        || membership.voters().size() != targetIds.size()
+        || successorId.isEmpty()) {
+      return false;
+    }
+    // A target node is no voter yet, so one of the voters is surplus.
+    int oldNodeId =
+        membership.getVoterIds().stream()
+            .filter(nodeId -> !targetIds.contains(nodeId))
+            .min(
+                Comparator.comparing((Integer nodeId) -> isStoringEntries(nodeId, leader))
+                    .thenComparing(nodeId -> nodeId == localNodeId))
+            .orElseThrow();
+    FollowerProgress successor =
+        Objects.requireNonNull(leader.getQuorum().findProgress(successorId.get()));
+    return leader.changeMembership(membership.beginReplacement(oldNodeId, successor.getVoter()));
+  }
+
+  private Optional<Integer> findSuccessorId(Leader leader, Membership membership) {
+    return membership.learnerIds().stream()
+        .filter(targetIds::contains)
+        .filter(leader::isPromotable)
+        .findFirst();
+  }
+
+  /**
+   * Below format version 5, a voter that is silent or stores nothing leaves just before its
+   * successor is promoted. In the other order, a group of three would need three of four voters,
+   * and the successor's failure would stop it for good.
    */
   private boolean isRemovable(int nodeId, Leader leader, Membership membership) {
     if (membership.learnerIds().contains(nodeId)) {
@@ -80,9 +115,7 @@ final class MembershipReconciler {
     return remainingIds.size() >= targetIds.size()
         || (remainingIds.size() == targetIds.size() - 1
             && !isStoringEntries(nodeId, leader)
-            && membership.learnerIds().stream()
-                .filter(targetIds::contains)
-                .anyMatch(leader::isPromotable));
+            && findSuccessorId(leader, membership).isPresent());
   }
 
   /** A follower with a stalled disk still answers heartbeats, but counts toward no commit. */

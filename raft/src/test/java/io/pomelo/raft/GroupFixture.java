@@ -51,7 +51,12 @@ final class GroupFixture {
             .map(SimulatedNode::getStatus)
             .toList();
     int voterCount =
-        statuses.stream().mapToInt(status -> status.membership().voters().size()).min().orElse(0);
+        statuses.stream()
+            .map(ReplicaStatus::membership)
+            // Each half of a joint membership lacks one of its voters.
+            .mapToInt(membership -> membership.voters().size() - (membership.isJoint() ? 1 : 0))
+            .min()
+            .orElse(0);
     long unsyncedCount =
         statuses.stream().filter(status -> status.durablePosition() < position).count();
     assertThat(group.getNodes().size() - unsyncedCount)

@@ -2,7 +2,6 @@ package io.pomelo.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.simulation.growth.GrowthEvent;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -13,9 +12,6 @@ import org.junit.jupiter.api.Timeout;
 class GrowthSeedsTest {
   private static final int MAX_SEED_COUNT = 100;
   private static final int BATCH_SIZE = 20;
-
-  /** Reaches an open bug. Delete it with its test once a change gives the seed another course. */
-  private static final int TWO_VOTERS_SEED = 39;
 
   @Test
   @Timeout(value = 10, unit = TimeUnit.MINUTES)
@@ -31,21 +27,9 @@ class GrowthSeedsTest {
           BATCH_SIZE,
           FixedSeedsTest.THREAD_COUNT,
           seed -> Simulation.runSeed(seed, /* hasGrowth= */ true, null),
-          result -> {
-            if (result.seed() != TWO_VOTERS_SEED) {
-              report.addResult(result);
-            }
-          });
+          report::addResult);
       assertThat(report.listFailures()).isEmpty();
     }
     assertThat(GrowthEvent.values()).allMatch(event -> report.countSeeds(event) > 0, "was reached");
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "raft-two-voters-during-replacement",
-      message = "all nodes and clients have recovered")
-  void controllerSurvivesLossOfADiskWhileItMovesFromAPartitionedVoter() {
-    assertThat(Simulation.runSeed(TWO_VOTERS_SEED, /* hasGrowth= */ true, null).failure()).isNull();
   }
 }

@@ -132,7 +132,8 @@ public final class Candidate implements RoleState {
       group.setMembership(
           new Membership(
               membership.voters().stream().map(this::findAssignment).toList(),
-              membership.learnerIds()));
+              membership.learnerIds(),
+              membership.replacement()));
     }
   }
 

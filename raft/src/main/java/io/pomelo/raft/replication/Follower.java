@@ -199,7 +199,8 @@ public final class Follower implements RoleState {
         context.name());
     // The directory may have forgotten a vote in this term, so it must not grant another.
     persistentState.setVote(persistentState.getTerm(), leaderId);
-    if (group.getMembership().voters().size() > MAX_UNANIMOUS_CONFIRMATION_VOTERS) {
+    if (group.getMembership().voters().size() > MAX_UNANIMOUS_CONFIRMATION_VOTERS
+        || group.getMembership().isJoint()) {
       // A voter that has not confirmed the leader may have this directory's forgotten vote of the
       // next term. It is in no later one, since each term needs the pre-votes of a majority.
       persistentState.setVote(persistentState.getTerm() + 1, context.identity().nodeId());

@@ -229,6 +229,9 @@ public final class Leader implements RoleState {
   @Override
   public void poll() {
     quorum.completeConfirmations();
+    if (group.getMembership().isJoint() && hasCommittedMembershipEntry()) {
+      appendMembershipChange(group.getMembership().completeReplacement());
+    }
     replicateLog();
     positions.setCatchUpPosition(quorum.computeCatchUpPosition());
     diskTransfer.measureDisks();
@@ -356,13 +359,19 @@ public final class Leader implements RoleState {
   }
 
   /**
-   * Appends {@code membership}, which differs from the current one by at most one voter. Returns
-   * false while the current one is uncommitted: two pending changes could have disjoint majorities.
+   * Appends {@code membership}, which differs from the current one by at most one voter, or begins
+   * a replacement. Returns false while the previous change is uncommitted: two pending changes
+   * could have disjoint majorities.
    */
   public boolean changeMembership(Membership membership) {
     if (!isMembershipCommitted()) {
       return false;
     }
+    appendMembershipChange(membership);
+    return true;
+  }
+
+  private void appendMembershipChange(Membership membership) {
     LOGGER.info(
         RecoveryEvent.MEMBERSHIP_CHANGED.getMarker(),
         "{} changes the group to {}",
@@ -372,10 +381,14 @@ public final class Leader implements RoleState {
     group.setMembership(membership);
     quorum.updateReplicators();
     appendMembershipEntry();
-    return true;
   }
 
+  /** Returns whether the last change is committed. A joint membership is only half of a change. */
   public boolean isMembershipCommitted() {
+    return hasCommittedMembershipEntry() && !group.getMembership().isJoint();
+  }
+
+  private boolean hasCommittedMembershipEntry() {
     return positions.getCommitPosition() >= membershipEndPosition;
   }
 

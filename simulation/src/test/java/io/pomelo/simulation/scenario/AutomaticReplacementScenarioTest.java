@@ -10,6 +10,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.raft.config.Membership;
 import io.pomelo.server.NodeReplicas;
 import io.pomelo.server.layout.ClusterShape;
 import io.pomelo.simulation.cluster.ClusterObserver;
@@ -18,8 +19,10 @@ import io.pomelo.simulation.cluster.ReplicaGroup;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -94,19 +97,29 @@ class AutomaticReplacementScenarioTest {
 
   /** A stalled follower answers heartbeats, so it does not count as silent. */
   @Test
-  void stalledFollowerLeavesBeforeItsSuccessorVotes() {
+  void replacementOfStalledFollowerNeverNeedsTheSuccessorsVote() {
     startCluster(1, 3, 1);
     Machine stalled = scenario.listFollowers().getFirst();
     Runnable resume = stalled.getDisk().stallTasks();
-    List<Integer> voterCounts = new ArrayList<>();
+    List<Integer> healthyIds =
+        listGroupMachines(0).stream()
+            .filter(machine -> !machine.equals(stalled))
+            .map(machine -> machine.getConfig().nodeId())
+            .toList();
+    Set<Membership> memberships = new HashSet<>();
     scenario.observeBrokers(
-        (machine, _) ->
-            voterCounts.add(
-                Scenario.getReplica(machine).getStatus().membership().getVoterIds().size()));
+        (machine, _) -> memberships.add(Scenario.getReplica(machine).getStatus().membership()));
 
     awaitReplacement(stalled);
 
-    assertThat(voterCounts.stream().distinct()).contains(3).doesNotContain(4);
+    assertThat(memberships)
+        .anyMatch(Membership::isJoint)
+        .allMatch(
+            membership ->
+                membership.computeMajorityValue(
+                        voter -> healthyIds.contains(voter.nodeId()) ? 1 : 0)
+                    == 1,
+            "has a majority in the two healthy nodes");
     resume.run();
     scenario.checkPromises();
   }
