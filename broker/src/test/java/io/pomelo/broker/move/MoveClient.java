@@ -92,6 +92,18 @@ final class MoveClient {
     }
   }
 
+  /** Sends one message in a new session, and returns why it is refused, or NONE. */
+  ErrorCode trySend(int groupId, TestMessage message) {
+    try {
+      ProduceResponse response = openSession(groupId).sendBatch(message);
+      return response.rejections().isEmpty()
+          ? ErrorCode.NONE
+          : response.rejections().getFirst().errorCode();
+    } catch (PomeloException refusal) {
+      return refusal.getErrorCode();
+    }
+  }
+
   ErrorCode cancelTimer(GlobalRecordId id, long dueMs) {
     return executeRequest(
         id.groupId(),

@@ -191,8 +191,28 @@ final class MoveCluster implements AutoCloseable {
   }
 
   void alterTopic(TopicConfig config) {
-    published = published.alterTopic(TOPIC, config);
+    alterTopic(TOPIC, config);
+  }
+
+  void alterTopic(String name, TopicConfig config) {
+    published = published.alterTopic(name, config);
     synchronizeMetadata();
+  }
+
+  TopicMetadata getPublishedTopic(String name) {
+    return published.getTopic(name);
+  }
+
+  /** Acknowledges all messages of a topic whose queues are in one group. */
+  void acknowledgeMessages(String name) {
+    TopicMetadata topic = getPublishedTopic(name);
+    BrokerFixture group = groups.get(topic.listQueues().getFirst().groupId());
+    TestMember member = TestMember.joinGroup(group, "billing", 1, topic);
+    for (int queueId : member.getQueueIds()) {
+      member.commitProgress(
+          queueId, group.getBroker().getQueues().getIndexStore().getEndOffset(queueId));
+    }
+    member.leaveGroup();
   }
 
   void deleteTopic(String name) {
@@ -440,8 +460,12 @@ final class MoveCluster implements AutoCloseable {
 
   /** Reads every queue of the topic from its owner, by generation. No move may be undecided. */
   List<Delivery> readDeliveries() {
+    return readDeliveries(getTopic());
+  }
+
+  List<Delivery> readDeliveries(TopicMetadata topic) {
     List<Delivery> deliveries = new ArrayList<>();
-    List<QueueMetadata> queues = new ArrayList<>(getTopic().listQueues());
+    List<QueueMetadata> queues = new ArrayList<>(topic.listQueues());
     queues.sort(
         Comparator.comparingLong(
             queue -> queue.isSealed() ? queue.openedVersion() : Long.MAX_VALUE));
