@@ -6,6 +6,8 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.record.RecordOrigin;
 import io.pomelo.storage.archive.FileEncoder;
 import io.pomelo.storage.archive.Manifest;
 import io.pomelo.storage.archive.SegmentEncoder;
@@ -164,6 +166,7 @@ final class SegmentUpload {
     private final boolean[] areLive = new boolean[MAX_BATCH_ITEMS];
 
     // By record.
+    private final int[] queueIds = new int[MAX_BATCH_ITEMS];
     private final long[] positions = new long[MAX_BATCH_ITEMS];
     private final int[] sizes = new int[MAX_BATCH_ITEMS];
     private final int[] checksums = new int[MAX_BATCH_ITEMS];
@@ -186,15 +189,11 @@ final class SegmentUpload {
       attributes[itemCount] = entries.getAttribute(index);
       areLive[itemCount++] = reader != null;
       if (reader != null) {
+        queueIds[recordCount] = reader.queueId();
         positions[recordCount] = entries.getPosition(index);
         sizes[recordCount] = entries.getSize(index);
         checksums[recordCount++] = entries.getChecksum(index);
         recordBytes += entries.getSize(index);
-        if (reader.queueId() != queueId) {
-          countQueueBytes();
-          queueId = reader.queueId();
-        }
-        queueBytes += entries.getSize(index);
       }
     }
 
@@ -211,7 +210,6 @@ final class SegmentUpload {
     }
 
     void readRecords() {
-      countQueueBytes();
       if (recordCount == 0) {
         onRead(Unpooled.EMPTY_BUFFER);
       } else {
@@ -244,15 +242,24 @@ final class SegmentUpload {
           finishStream(endedStreams[item], offsets[item]);
         } else if (areLive[item]) {
           firstOffset = Math.min(firstOffset, offsets[item]);
-          writer.addEntry(
-              offsets[item],
-              positions[record++],
-              attributes[item],
-              Objects.requireNonNull(records));
+          countRecord(record, Objects.requireNonNull(records));
+          writer.addEntry(offsets[item], positions[record++], attributes[item], records);
         } else {
           writer.addDeadEntry(offsets[item], attributes[item]);
         }
       }
+      countQueueBytes();
+    }
+
+    /** Counts the next record of {@code content}, as it was sent. */
+    private void countRecord(int record, ByteBuf content) {
+      if (queueIds[record] != queueId) {
+        countQueueBytes();
+        queueId = queueIds[record];
+      }
+      boolean hasOrigin =
+          MessageRecord.hasFlag(content, content.readerIndex(), MessageRecord.FLAG_IMPORTED);
+      queueBytes += sizes[record] - (hasOrigin ? RecordOrigin.PROPERTY_SIZE : 0);
     }
 
     private void countQueueBytes() {

@@ -285,6 +285,8 @@ public final class QueueMoves {
             .getTimeline()
             .addPrefix(prefix.firstPosition(), position, recordPosition, timestampMs);
         indexStore.discardBefore(queueId, prefix.firstPosition());
+      } else if (context.log().getFormatVersion() >= FormatVersion.V5) {
+        indexStore.getEditor().recordActivation(queueId, position, timestampMs);
       }
     } else if (givenUp != null) {
       queues.getSeals().releaseRow(QueueIds.getRow(queueId));

@@ -5,6 +5,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.Arrays;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a group's queues, in arrays that are indexed by {@linkplain QueueIds row}. */
@@ -17,6 +18,10 @@ final class QueueRows {
   private long[] openedPositions = new long[0];
 
   private long[] publishedBytes = new long[0];
+
+  /** The part of {@link #publishedBytes} that moves have added. Few rows have one. */
+  private final Long2LongHashMap originBytesByRow = new Long2LongHashMap(0);
+
   private int rowLimit;
   private long totalPublishedBytes;
   private long totalDeletedBytes;
@@ -48,6 +53,10 @@ final class QueueRows {
 
   long getPublishedBytes(int queueId) {
     return getElement(publishedBytes, queueId, 0);
+  }
+
+  long getPublishedOriginBytes(int queueId) {
+    return originBytesByRow.get(QueueIds.getRow(queueId));
   }
 
   long getTotalPublishedBytes() {
@@ -82,6 +91,12 @@ final class QueueRows {
     totalPublishedBytes += size;
   }
 
+  void addOriginBytes(int queueId, int byteCount) {
+    if (byteCount > 0) {
+      originBytesByRow.put(QueueIds.getRow(queueId), getPublishedOriginBytes(queueId) + byteCount);
+    }
+  }
+
   void openRow(int row, TopicMetadata topic, long openedPosition, long expiredPosition) {
     if (row >= topics.length) {
       resizeRows(2 * Integer.highestOneBit(row | 1));
@@ -98,6 +113,7 @@ final class QueueRows {
     openedPositions[row] = 0;
     totalDeletedBytes += publishedBytes[row];
     publishedBytes[row] = 0;
+    originBytesByRow.remove(row);
   }
 
   /** Shortens the arrays once deletions have emptied most of them, and returns whether it has. */

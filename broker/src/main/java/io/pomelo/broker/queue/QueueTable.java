@@ -472,6 +472,10 @@ public final class QueueTable implements BrokerComponent {
     long offset =
         indexStore.append(queueId, position, size, checksum, tagHash, keyHash, visiblePosition);
     rows.recordMessage(queueId, visiblePosition, size);
+    if (position < visiblePosition) {
+      rows.addOriginBytes(
+          queueId, indexStore.getLayout(queueId).getOriginBytes(position, size, visiblePosition));
+    }
     if (sampler.countMessage()) {
       sampler.addSample(
           dispatcher.getCommandTimestampMs(), queueId, keyHash, position, size, checksum);
@@ -495,6 +499,11 @@ public final class QueueTable implements BrokerComponent {
   /** Returns a local counter of the queue's record bytes. Only its differences have a meaning. */
   public long getPublishedBytes(int queueId) {
     return rows.getPublishedBytes(queueId);
+  }
+
+  /** Returns the part of {@link #getPublishedBytes} that moves have added to pending messages. */
+  public long getPublishedOriginBytes(int queueId) {
+    return rows.getPublishedOriginBytes(queueId);
   }
 
   /** Like {@link #getPublishedBytes}, for all queues together. */

@@ -81,6 +81,10 @@ public final class IndexCursor {
     index++;
   }
 
+  public int getQueueId() {
+    return queueId;
+  }
+
   public long getOffset() {
     return batch.getFirstOffset() + index;
   }

@@ -155,6 +155,15 @@ public final class IndexEditor {
     return prefix;
   }
 
+  /** Gives an empty prefix to a queue for which {@link #finishImport} has returned null. */
+  public void recordActivation(int queueId, long commandPosition, long timestampMs) {
+    QueueLayout layout = layouts.getLayout(queueId);
+    long offset = layout.ownStartOffset();
+    PrefixScale prefix = PrefixScale.createEmpty(offset, commandPosition, timestampMs);
+    layouts.putLayout(
+        queueId, new QueueLayout(List.of(), offset, layout.denseStartOffset(), 0, null, prefix));
+  }
+
   /** Continues the import of a hidden queue at {@code offset}, below which all has expired. */
   public void restartImport(int queueId, long offset) {
     setOwnEndOffset(queueId, offset);

@@ -34,6 +34,11 @@ public record PrefixScale(
         timestampMs);
   }
 
+  /** Returns a prefix that records only the activation, which is its end position. */
+  static PrefixScale createEmpty(long offset, long commandPosition, long timestampMs) {
+    return new PrefixScale(offset, offset, commandPosition, 1, timestampMs);
+  }
+
   static PrefixScale decode(ByteBuf source) {
     return new PrefixScale(
         Wire.readVarLong(source),

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.record.RecordOrigin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param denseStartOffset from it on, each offset holds a message of this queue
  * @param expiredPosition the visible position below which the parts' messages have expired
  * @param filter applies to all parts; null unless the queue is the result of a split in this group
- * @param prefix null unless the queue, or an ancestor, was imported with messages
+ * @param prefix null unless the queue, or an ancestor, was imported. Below format version 5, it is
+ *     also null instead of empty
  */
 public record QueueLayout(
     List<IndexPart> parts,
@@ -76,6 +79,18 @@ public record QueueLayout(
   /** Returns whether the record at {@code position} may be in the prefix without being imported. */
   public boolean mayHaveInPrefix(long position) {
     return prefix != null && position < prefix.getEndPosition();
+  }
+
+  /**
+   * Returns the bytes that a move has added to the record of an entry. The queue was hidden until
+   * its activation, so all that was stored or visible before then is imported. In a merged queue,
+   * the result is an upper bound.
+   */
+  public int getOriginBytes(long position, int size, long visiblePosition) {
+    return mayHaveInPrefix(Math.min(position, visiblePosition))
+            && size >= MessageRecord.HEADER_SIZE + RecordOrigin.PROPERTY_SIZE
+        ? RecordOrigin.PROPERTY_SIZE
+        : 0;
   }
 
   /** Returns whether a read from {@code offset} begins in the remote prefix. */

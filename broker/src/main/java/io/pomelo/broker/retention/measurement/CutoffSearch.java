@@ -91,7 +91,10 @@ public final class CutoffSearch implements IndexWalk {
     long position = Math.min(cursorPosition, scannedPosition);
     cutoff = position == Long.MAX_VALUE ? cutoff : position;
     if (excessBytes > 0 && oldest != null && cursorPosition < scannedPosition) {
-      excessBytes -= oldest.getSize();
+      QueueLayout layout = indexes.getLayout(oldest.getQueueId());
+      excessBytes -=
+          oldest.getSize()
+              - layout.getOriginBytes(oldest.getPosition(), oldest.getSize(), cursorPosition);
       unloadedCursors.add(loadedCursors.remove());
       oldest.nextEntry();
     } else if (excessBytes > 0 && scanned != null) {
@@ -113,7 +116,10 @@ public final class CutoffSearch implements IndexWalk {
       scannedMessages = collector.listMessages();
     } else {
       scan.addQueue(
-          part.queueId(), part.firstOffset(), indexes.getEndOffset(part.queueId()), collector);
+          part.queueId(),
+          part.firstOffset(),
+          indexes.getEndOffset(part.queueId()),
+          collector.createVisitor(indexes.getLayout(part.queueId())));
     }
     return ScanStatus.YIELDED;
   }

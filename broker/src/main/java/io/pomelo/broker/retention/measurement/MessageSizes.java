@@ -6,14 +6,16 @@ import org.agrona.collections.Long2LongHashMap;
 /**
  * The size of a topic's unexpired messages in this group, from one offset in each queue.
  *
- * @param recordBytes a lower bound if an index was unreadable
+ * @param recordBytes as the records were sent; a lower bound if an index was unreadable
  * @param diskBytes {@code recordBytes} and an estimate of the index entries
+ * @param originBytes what moves have added to the records, which neither of those includes
  * @param publishedBytes a counter of what the topic has received; only differences have a meaning
  * @param minOffsetSum the sum of the offsets from which the queues were measured, expired or not
  */
 public record MessageSizes(
     long recordBytes,
     long diskBytes,
+    long originBytes,
     long publishedBytes,
     long minOffsetSum,
     List<QueuePart> parts) {

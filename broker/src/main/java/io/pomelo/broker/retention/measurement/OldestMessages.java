@@ -1,6 +1,7 @@
 package io.pomelo.broker.retention.measurement;
 
 import io.pomelo.storage.index.IndexScan;
+import io.pomelo.storage.index.QueueLayout;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -9,7 +10,7 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the oldest messages of several queues, up to a size, in any order of their visits. */
-final class OldestMessages implements IndexScan.Visitor {
+final class OldestMessages {
   /** Takes about 4 MiB. */
   private static final int MAX_MESSAGE_COUNT = 1 << 17;
 
@@ -29,9 +30,27 @@ final class OldestMessages implements IndexScan.Visitor {
     this.maxBytes = maxBytes;
   }
 
-  @Override
-  public boolean visitMessage(
-      long offset, long position, int size, int checksum, long visiblePosition) {
+  /** Returns the visitor for a queue with {@code layout}. It measures records without origins. */
+  IndexScan.Visitor createVisitor(QueueLayout layout) {
+    return new IndexScan.Visitor() {
+      @Override
+      public boolean visitMessage(
+          long offset, long position, int size, int checksum, long visiblePosition) {
+        return addMessage(
+            visiblePosition, size - layout.getOriginBytes(position, size, visiblePosition));
+      }
+
+      @Override
+      public void onEnd(@Nullable IOException queueFailure) {
+        if (queueFailure != null) {
+          failure = queueFailure;
+        }
+      }
+    };
+  }
+
+  /** Returns whether a later message can be among the oldest. */
+  private boolean addMessage(long visiblePosition, int size) {
     if (visiblePosition >= omittedPosition) {
       return false;
     }
@@ -44,13 +63,6 @@ final class OldestMessages implements IndexScan.Visitor {
       omittedPosition = newest.visiblePosition();
     }
     return true;
-  }
-
-  @Override
-  public void onEnd(@Nullable IOException queueFailure) {
-    if (queueFailure != null) {
-      failure = queueFailure;
-    }
   }
 
   /** Returns the position of the oldest message that is not collected, or Long.MAX_VALUE. */

@@ -10,6 +10,7 @@ import io.pomelo.storage.compaction.ScanStatus;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.index.IndexScan;
 import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.index.QueueLayout;
 import io.pomelo.storage.queue.EntryBatch;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -20,7 +21,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the exact size of a queue's unexpired, unarchived messages from some offset on.
+ * Measures the exact size of a queue's unexpired, unarchived messages from some offset on. The
+ * origins that moves have added to the records are measured separately.
  *
  * <p>The index has no cumulative sizes, so the meter keeps sparse <i>marks</i> that have them, and
  * reads entries only up to the first mark. A backlog that only grows needs no read. Marks are
@@ -42,10 +44,12 @@ public final class QueueMeter {
    * A point between two entries.
    *
    * @param precedingBytes the size of the entries below {@code offset}, on the scale of {@link
-   *     QueueTable#getPublishedBytes}
+   *     #getPublishedBytes}
+   * @param precedingOriginBytes the same for their origins
    * @param visiblePosition between the visible positions of the two entries, inclusive
    */
-  private record Mark(long offset, long precedingBytes, long visiblePosition) {}
+  private record Mark(
+      long offset, long precedingBytes, long precedingOriginBytes, long visiblePosition) {}
 
   /**
    * The first mark is at the first unexpired entry from {@code minOffset} on.
@@ -53,16 +57,20 @@ public final class QueueMeter {
    * @param revision of the queue's layout; the marks are invalid in another one
    */
   private record MeasuredQueue(int revision, long minOffset, long minPosition, Deque<Mark> marks) {
-    private static final Mark ZERO_MARK = new Mark(0, 0, 0);
+    private static final Mark ZERO_MARK = new Mark(0, 0, 0, 0);
 
     /** Stores differences. As objects, even two marks would exceed a queue's share of memory. */
     byte[] encodeMarks(ByteBuf buffer) {
-      Wire.writeVarLong(buffer.clear().writeInt(revision), minOffset);
+      boolean hasOrigins = marks.stream().anyMatch(mark -> mark.precedingOriginBytes() != 0);
+      Wire.writeVarLong(buffer.clear().writeInt(revision).writeBoolean(hasOrigins), minOffset);
       Wire.writeVarLong(buffer, minPosition);
       Mark previous = ZERO_MARK;
       for (Mark mark : marks) {
         Wire.writeVarLong(buffer, mark.offset() - previous.offset());
         Wire.writeVarLong(buffer, mark.precedingBytes() - previous.precedingBytes());
+        if (hasOrigins) {
+          Wire.writeVarLong(buffer, mark.precedingOriginBytes() - previous.precedingOriginBytes());
+        }
         Wire.writeVarLong(buffer, mark.visiblePosition() - previous.visiblePosition());
         previous = mark;
       }
@@ -70,17 +78,17 @@ public final class QueueMeter {
     }
 
     static MeasuredQueue decodeMarks(ByteBuf source) {
+      int revision = source.readInt();
+      boolean hasOrigins = source.readBoolean();
       MeasuredQueue queue =
           new MeasuredQueue(
-              source.readInt(),
-              Wire.readVarLong(source),
-              Wire.readVarLong(source),
-              new ArrayDeque<>());
+              revision, Wire.readVarLong(source), Wire.readVarLong(source), new ArrayDeque<>());
       for (Mark mark = ZERO_MARK; source.isReadable(); queue.marks().add(mark)) {
         mark =
             new Mark(
                 mark.offset() + Wire.readVarLong(source),
                 mark.precedingBytes() + Wire.readVarLong(source),
+                hasOrigins ? mark.precedingOriginBytes() + Wire.readVarLong(source) : 0,
                 mark.visiblePosition() + Wire.readVarLong(source));
       }
       return queue;
@@ -131,8 +139,9 @@ public final class QueueMeter {
     return scan.runStep(isLastQueue);
   }
 
+  /** Returns {@link QueueTable#getPublishedBytes} without the origins. */
   long getPublishedBytes(int queueId) {
-    return queues.getPublishedBytes(queueId);
+    return queues.getPublishedBytes(queueId) - queues.getPublishedOriginBytes(queueId);
   }
 
   /** Receives the outcome of a measurement. */
@@ -146,6 +155,7 @@ public final class QueueMeter {
   public final class Measurement implements IndexScan.Visitor {
     private final int queueId;
     private final Listener listener;
+    private final QueueLayout layout;
     private final int revision;
     private final long minOffset;
     private final long startOffset;
@@ -157,6 +167,7 @@ public final class QueueMeter {
 
     private Deque<Mark> marks;
     private long readBytes;
+    private long readOriginBytes;
     private long readCount;
 
     private Measurement(
@@ -170,7 +181,8 @@ public final class QueueMeter {
           encoded == null
               ? null
               : MeasuredQueue.decodeMarks(markBuffer.clear().writeBytes(encoded));
-      revision = queues.getIndexStore().getLayout(queueId).computeRevision(minOffset);
+      layout = queues.getIndexStore().getLayout(queueId);
+      revision = layout.computeRevision(minOffset);
       if (previous != null && previous.revision() != revision) {
         previous = null;
       }
@@ -198,7 +210,8 @@ public final class QueueMeter {
         marks.addLast(
             new Mark(
                 endOffset,
-                queues.getPublishedBytes(queueId),
+                getPublishedBytes(queueId),
+                queues.getPublishedOriginBytes(queueId),
                 queues.getLastVisiblePosition(queueId)));
       }
       this.startOffset = startOffset;
@@ -214,10 +227,12 @@ public final class QueueMeter {
         // Marks are densest at the start, where the next measurement is likely to begin.
         if (readCount % markDistance == 0
             || (readCount >= MIN_MARK_DISTANCE && Long.bitCount(readCount) == 1)) {
-          newMarks.add(new Mark(offset, readBytes, visiblePosition));
+          newMarks.add(new Mark(offset, readBytes, readOriginBytes, visiblePosition));
         }
         readCount++;
-        readBytes += size;
+        int originBytes = layout.getOriginBytes(position, size, visiblePosition);
+        readBytes += size - originBytes;
+        readOriginBytes += originBytes;
       }
       return true;
     }
@@ -238,7 +253,14 @@ public final class QueueMeter {
     public long getMeasuredBytes() {
       return queues.findTopic(queueId) == null
           ? 0
-          : queues.getPublishedBytes(queueId) - marks.getFirst().precedingBytes();
+          : getPublishedBytes(queueId) - marks.getFirst().precedingBytes();
+    }
+
+    /** Returns the size of the origins, which {@link #getMeasuredBytes} omits. */
+    long getOriginBytes() {
+      return queues.findTopic(queueId) == null
+          ? 0
+          : queues.getPublishedOriginBytes(queueId) - marks.getFirst().precedingOriginBytes();
     }
 
     /** Returns the count of messages that the completed measurement includes. */
@@ -274,9 +296,14 @@ public final class QueueMeter {
 
     private void finishMeasurement() {
       long baseBytes = marks.getFirst().precedingBytes() - readBytes;
+      long baseOriginBytes = marks.getFirst().precedingOriginBytes() - readOriginBytes;
       for (Mark mark : newMarks.reversed()) {
         marks.addFirst(
-            new Mark(mark.offset(), baseBytes + mark.precedingBytes(), mark.visiblePosition()));
+            new Mark(
+                mark.offset(),
+                baseBytes + mark.precedingBytes(),
+                baseOriginBytes + mark.precedingOriginBytes(),
+                mark.visiblePosition()));
       }
       limitMarks(
           Math.clamp(

@@ -21,6 +21,7 @@ final class TopicMeasurement implements IndexWalk {
   private int queueIndex;
   private @Nullable IOException failure;
   private long totalBytes;
+  private long originBytes;
   private long messageCount;
   private long indexBytes;
   private long minOffsetSum;
@@ -72,6 +73,7 @@ final class TopicMeasurement implements IndexWalk {
             queue.getFirstVisiblePosition(),
             queue.getMeasuredBytes()));
     totalBytes += queue.getMeasuredBytes();
+    originBytes += queue.getOriginBytes();
     indexBytes += queue.estimateIndexBytes(oldPosition);
     messageCount += queue.getMeasuredCount();
   }
@@ -90,6 +92,11 @@ final class TopicMeasurement implements IndexWalk {
   MessageSizes createSizes(long maxJournalBytes) {
     long journalBytes = Math.min(messageCount * EntryBatch.ENTRY_BYTES, maxJournalBytes);
     return new MessageSizes(
-        totalBytes, totalBytes + indexBytes + journalBytes, publishedBytes, minOffsetSum, parts);
+        totalBytes,
+        totalBytes + indexBytes + journalBytes,
+        originBytes,
+        publishedBytes,
+        minOffsetSum,
+        parts);
   }
 }

@@ -38,7 +38,8 @@ public record TopicSizes(
     MessageSizes limited =
         config.backlogQuotaBytes() > 0
             ? backlog
-            : new MessageSizes(0, 0, backlog.publishedBytes(), backlog.minOffsetSum(), List.of());
+            : new MessageSizes(
+                0, 0, 0, backlog.publishedBytes(), backlog.minOffsetSum(), List.of());
     return new TopicSizes(
         topicId,
         config,
@@ -59,6 +60,9 @@ public record TopicSizes(
     }
     double historyBytes =
         (double) (guaranteed.recordBytes() - guaranteed.computeOverlapBytes(backlog));
-    return (long) (historyBytes / guaranteed.recordBytes() * guaranteed.diskBytes());
+    return (long)
+        (historyBytes
+            / guaranteed.recordBytes()
+            * (guaranteed.diskBytes() + guaranteed.originBytes()));
   }
 }

@@ -29,7 +29,8 @@ import java.util.List;
  * </pre>
  *
  * The automatic quota is 2/3 of what the other topics leave of 70% of the capacity. The largest
- * backlogs therefore stop first, and leave space for the other topics.
+ * backlogs therefore stop first, and leave space for the other topics. What moves add to the disk
+ * counts toward no topic's size. It lowers the automatic quotas, as pending messages do.
  */
 public final class QuotaPolicy {
   /** The time that consumers get for a released key's messages before a size limit drops them. */
@@ -98,12 +99,14 @@ public final class QuotaPolicy {
     long totalReplayedBytes = topics.stream().mapToLong(this::estimateReplayedBytes).sum();
     long guaranteedBytes =
         topics.stream().mapToLong(TopicSizes::estimateGuaranteedHistoryBytes).sum();
+    long moveBytes = topics.stream().mapToLong(topic -> topic.backlog().originBytes()).sum();
+    long unexpirableBytes = totalBacklogBytes + pendingBytes + moveBytes;
     boolean areReplaysExempt =
-        totalBacklogBytes + pendingBytes < (long) (group.capacityBytes() * TOTAL_REPLAY_SHARE);
+        unexpirableBytes < (long) (group.capacityBytes() * TOTAL_REPLAY_SHARE);
     for (TopicSizes topic : topics) {
       int violationCount = violations.size();
       long otherReplayedBytes = totalReplayedBytes - estimateReplayedBytes(topic);
-      long allBytes = totalBacklogBytes + pendingBytes + guaranteedBytes;
+      long allBytes = unexpirableBytes + guaranteedBytes;
       long occupiedBytes = allBytes - (areReplaysExempt ? otherReplayedBytes : 0);
       evaluateTopic(
           topic,

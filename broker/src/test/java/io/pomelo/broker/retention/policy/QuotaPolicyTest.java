@@ -76,6 +76,6 @@ class QuotaPolicyTest {
 
   private static MessageSizes createSizes(long byteCount) {
     return new MessageSizes(
-        byteCount, byteCount, 0, 0, List.of(new MessageSizes.QueuePart(0, 0, 0, byteCount)));
+        byteCount, byteCount, 0, 0, 0, List.of(new MessageSizes.QueuePart(0, 0, 0, byteCount)));
   }
 }
