@@ -25,6 +25,11 @@ final class TimerProposer {
   private static final long MAX_TIMERS_PER_MS = 3000;
   private static final long MAX_RATE_LATENESS_MS = 3000;
 
+  // The window below sees only the leader's apply, but followers also deliver the timers. While
+  // they are this far behind, the rate starts from a lower minimum, or admission would delay sends.
+  private static final long MAX_FOLLOWER_DELAY_MS = 20;
+  private static final long LAGGING_MIN_TIMERS_PER_MS = 250;
+
   // The window of proposed, unapplied timers rises with the eighth power. At its minimum, firing
   // slows down once commits take 12 ms; at its maximum, once they take 80 ms.
   private static final long MIN_WINDOW_TIMERS = 12_000;
@@ -52,7 +57,9 @@ final class TimerProposer {
 
   private boolean hasUnappliedSplit;
 
-  /** When the leader last knew of no due timer beyond its proposed commands. */
+  /**
+   * The latest time at which no timer that is still unfired was due, as far as the leader knows.
+   */
   private long caughtUpMs;
 
   TimerProposer(
@@ -84,7 +91,10 @@ final class TimerProposer {
     }
   }
 
-  /** Returns for how long every applied fire command has left due timers behind. */
+  /**
+   * Returns for how long every applied fire command has left due timers behind, or the lateness of
+   * the first timer if that is less.
+   */
   long getFiringLagMs(long monotonicMs) {
     return isBurst ? monotonicMs - caughtUpMs : 0;
   }
@@ -107,10 +117,14 @@ final class TimerProposer {
     if (earliestDueMs.isEmpty() && (unappliedTimerCount > 0 || !needsEmptyFire(majorityTimeMs))) {
       return;
     }
-    long latenessMs =
-        Math.min(majorityTimeMs - earliestDueMs.orElse(majorityTimeMs), MAX_RATE_LATENESS_MS);
-    double urgency = StrictMath.pow((double) latenessMs / MAX_RATE_LATENESS_MS, 4);
-    long timersPerMs = interpolateValue(MIN_TIMERS_PER_MS, MAX_TIMERS_PER_MS, urgency);
+    long latenessMs = majorityTimeMs - earliestDueMs.orElse(majorityTimeMs);
+    caughtUpMs = Math.max(caughtUpMs, monotonicMs - latenessMs);
+    double urgency = StrictMath.pow(Math.min((double) latenessMs / MAX_RATE_LATENESS_MS, 1), 4);
+    long minTimersPerMs =
+        context.log().getFollowerBacklogDelayMs() > MAX_FOLLOWER_DELAY_MS
+            ? LAGGING_MIN_TIMERS_PER_MS
+            : MIN_TIMERS_PER_MS;
+    long timersPerMs = interpolateValue(minTimersPerMs, MAX_TIMERS_PER_MS, urgency);
     long windowTimers = interpolateValue(MIN_WINDOW_TIMERS, MAX_WINDOW_TIMERS, urgency * urgency);
     firingRate.setRate(1000 * timersPerMs);
     int maxCount =
