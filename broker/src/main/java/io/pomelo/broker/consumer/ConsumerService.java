@@ -176,6 +176,11 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   }
 
   @Override
+  public boolean readsPublishedRecord(int queueId) {
+    return streams.hasRoute(queueId);
+  }
+
+  @Override
   public long prefetchQueues(int[] queueIds, int count) {
     return streams.prefetchQueues(queueIds, count);
   }

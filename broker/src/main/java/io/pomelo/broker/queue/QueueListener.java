@@ -13,6 +13,11 @@ public interface QueueListener {
     return 0;
   }
 
+  /** Returns whether {@link #onMessagePublished} is likely to read the queue's next record. */
+  default boolean readsPublishedRecord(int queueId) {
+    return false;
+  }
+
   /** Called after the queues of {@code topic} are removed from the table. */
   void onTopicDeleted(TopicMetadata topic);
 

@@ -43,6 +43,16 @@ public final class QueueListeners {
     deletionListeners.add(listener);
   }
 
+  /** See {@link QueueListener#readsPublishedRecord}. */
+  public boolean readsPublishedRecord(int queueId) {
+    for (int i = 0; i < listeners.size(); i++) {
+      if (listeners.get(i).readsPublishedRecord(queueId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   long prefetchQueues(int[] queueIds, int count) {
     long sum = 0;
     for (int i = 0; i < listeners.size(); i++) {

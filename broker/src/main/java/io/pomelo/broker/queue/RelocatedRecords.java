@@ -118,6 +118,11 @@ public final class RelocatedRecords implements BrokerComponent {
       }
 
       @Override
+      public long prefetchCached(long[] positions, int count) {
+        return stored.prefetchCached(positions, count);
+      }
+
+      @Override
       public @Nullable CachedRange findCachedRange(long position) {
         return stored.findCachedRange(position);
       }

@@ -38,6 +38,12 @@ public final class TimerService implements BrokerComponent {
   /** Above this apply lag, the disk is left to the replay of the log. */
   private static final long MAX_PREFETCH_LAG_BYTES = 32 << 20;
 
+  /**
+   * A fire command is short, so the limit on the bytes that a poll applies does not bound its work.
+   * A poll starts no further one after this many timers, which take about a millisecond.
+   */
+  private static final int MAX_FIRED_PER_POLL = 4096;
+
   private final BrokerContext context;
   private final QueueTable queueTable;
   private final ScheduleStore store;
@@ -51,6 +57,7 @@ public final class TimerService implements BrokerComponent {
   private final HistoryWeights historyWeights = new HistoryWeights();
   private long nextReadMs = Long.MIN_VALUE;
   private long firedAsLeaderCount;
+  private long firedSincePollCount;
 
   /** Present while this replica leads. */
   private @Nullable TimerProposer timerProposer;
@@ -114,8 +121,8 @@ public final class TimerService implements BrokerComponent {
 
   /**
    * Returns, on the leader, for how long firing has been unable to consume all due timers; 0 while
-   * it keeps up. Unlike their lateness, it does not grow with a due time that a sender puts far in
-   * the past.
+   * it keeps up. It is at most the first timer's lateness, but does not grow with a due time that a
+   * sender puts far in the past.
    */
   public long getFiringLagMs() {
     return timerProposer == null ? 0 : timerProposer.getFiringLagMs(readMonotonicMs());
@@ -246,6 +253,7 @@ public final class TimerService implements BrokerComponent {
 
   @Override
   public void poll() {
+    firedSincePollCount = 0;
     long monotonicMs = readMonotonicMs();
     if (monotonicMs >= nextReadMs) {
       nextReadMs = monotonicMs + READ_INTERVAL_MS;
@@ -314,6 +322,10 @@ public final class TimerService implements BrokerComponent {
   }
 
   private boolean applyFire(Command command) {
+    if (firedSincePollCount >= MAX_FIRED_PER_POLL) {
+      context.requestPoll();
+      return false;
+    }
     FireCommand fire = FireCommand.decode(command.body().duplicate());
     long pendingCount = store.getPendingCount();
     // The leader fires nothing during a freeze, and no timer of the frozen shard may fire.
@@ -327,8 +339,10 @@ public final class TimerService implements BrokerComponent {
     }
     routingHashes.clearHashes();
     historyWeights.limitTotal(store.getEventDiskBytes());
+    long firedCount = pendingCount - store.getPendingCount();
+    firedSincePollCount += firedCount;
     if (timerProposer != null) {
-      firedAsLeaderCount += pendingCount - store.getPendingCount();
+      firedAsLeaderCount += firedCount;
       timerProposer.onFireApplied(fire);
     }
     return true;
@@ -387,6 +401,22 @@ public final class TimerService implements BrokerComponent {
   private final class FiringSink implements TimerSink {
     /** Of the timer that is published next. */
     private long currentDueMs;
+
+    /** Keeps the compiler from removing the loads of a prefetch. */
+    @SuppressWarnings("UnusedVariable")
+    private long loadedSum;
+
+    @Override
+    public void prefetchTimers(int[] queueIds, long[] positions, int count) {
+      loadedSum += queueTable.prefetchQueues(queueIds, count);
+      int deliveredCount = 0;
+      for (int i = 0; i < count; i++) {
+        if (queueTable.getListeners().readsPublishedRecord(queueIds[i])) {
+          positions[deliveredCount++] = positions[i];
+        }
+      }
+      loadedSum += bodies.getRecordReader().prefetchCached(positions, deliveredCount);
+    }
 
     @Override
     public boolean acceptTimer(int queueId, long position, long dueMs) {

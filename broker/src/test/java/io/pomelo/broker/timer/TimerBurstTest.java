@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.broker.TestMessage;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -14,6 +15,7 @@ final class TimerBurstTest {
   private static final long BURST_DELAY_MS = 1000;
   private static final long MAX_LATENESS_MS = 5000;
   private static final long POLL_INTERVAL_MS = 10;
+  private static final long FOLLOWER_DELAY_MS = 30;
 
   @AutoClose private final TimerFixture timers = new TimerFixture();
 
@@ -38,6 +40,43 @@ final class TimerBurstTest {
 
     assertThat(timers.countVisibleMessages()).isEqualTo(burstCount + liveCount);
     assertThat(timers.node.getBroker().getTimers().getPendingCount()).isEqualTo(laterCount);
+  }
+
+  @Test
+  void longBurstThatIsBarelyLateDoesNotDelaySends() {
+    // Firing starts from 250,000 a second beside these followers, so it is behind for over 4 s.
+    sendTimers(1_200_000, BURST_DELAY_MS, 4000);
+    timers.node.log.setFollowerBacklogDelayMs(FOLLOWER_DELAY_MS);
+    timers.node.advanceMs(BURST_DELAY_MS + 4000);
+
+    assertThat(timers.countVisibleMessages()).isLessThan(1_100_000);
+    assertThat(timers.node.getBroker().getTimers().getFiringLagMs()).isBetween(400L, 1000L);
+  }
+
+  @Test
+  void laggingFollowersSlowABurstButNotBeyondItsDeadline() {
+    sendTimers(3_000_000, BURST_DELAY_MS, 1);
+    timers.node.log.setFollowerBacklogDelayMs(FOLLOWER_DELAY_MS);
+
+    timers.node.advanceMs(BURST_DELAY_MS + 1000);
+    assertThat(timers.countVisibleMessages()).isBetween(240_000L, 300_000L);
+    timers.node.advanceMs(MAX_LATENESS_MS - 2000);
+    assertThat(timers.countVisibleMessages()).isEqualTo(3_000_000);
+  }
+
+  @Test
+  void onePollAppliesOnlySomeOfTheWaitingFireCommands() {
+    sendTimers(BATCH_SIZE, BURST_DELAY_MS, 1);
+    timers.node.advanceMs(BURST_DELAY_MS - 1);
+    for (int poll = 0; poll < 8; poll++) {
+      timers.node.clock.advanceMs(POLL_INTERVAL_MS);
+      timers.node.getBroker().poll();
+    }
+
+    timers.node.log.applyCommands(timers.node.getBroker());
+    assertThat(timers.countVisibleMessages()).isBetween(4000L, 6000L);
+    timers.node.runUntilIdle();
+    assertThat(timers.countVisibleMessages()).isGreaterThanOrEqualTo(12_000);
   }
 
   private void sendTimers(int count, long firstDelayMs, long spanMs) {

@@ -24,6 +24,15 @@ public interface RecordReader {
   }
 
   /**
+   * Loads what {@link #copyCached} needs for the records into the processor's cache, and may
+   * overwrite {@code positions}. Java has no prefetch instruction, so the caller must store the
+   * result in a field.
+   */
+  default long prefetchCached(long[] positions, int count) {
+    return 0;
+  }
+
+  /**
    * Passes the records, concatenated in the order of the request, to {@code callback}. Each record
    * is compared with its {@link ReferenceChecksum} in {@code checksums}, and one that comes from
    * disk also with its own checksum. A mismatch on disk fails the read, and starts a repair. The

@@ -13,6 +13,9 @@ import org.agrona.collections.LongHashSet;
 final class BucketWindow {
   private static final int MIN_DROPPED_CANCELLATIONS = 1000;
 
+  /** What the sink loads for this many timers fits into the processor's second-level cache. */
+  private static final int PREFETCH_COUNT = 128;
+
   /** The most that a key takes in a {@link ShardedLongMap}. */
   private static final int CANCELLATION_BYTES = 52;
 
@@ -45,6 +48,10 @@ final class BucketWindow {
 
   /** The window has exactly the pending timers whose sort key is below this. */
   private long endKey = Long.MAX_VALUE;
+
+  private final int[] prefetchedQueueIds = new int[PREFETCH_COUNT];
+  private final long[] prefetchedPositions = new long[PREFETCH_COUNT];
+  private int prefetchedCount;
 
   private long loadedTimerCount;
   private boolean lacksRoutingHashes;
@@ -111,6 +118,10 @@ final class BucketWindow {
     int lastDueMs = 0;
     long lastOffset = 0;
     while (count < maxCount && timers.findHead() && startMs + timers.getHeadDueMs() <= throughMs) {
+      // The records of an overdue bucket are mostly at the log's end.
+      if (count % PREFETCH_COUNT == 0 && bucket.getKind() == BucketKind.FINE) {
+        prefetchTimers(throughMs, Math.min(PREFETCH_COUNT, maxCount - count), sink);
+      }
       EntryBatch page = timers.getHeadPage();
       int index = timers.getHeadIndex();
       if (!isCancelled(page.getPosition(index), getHeadOffset())
@@ -127,6 +138,18 @@ final class BucketWindow {
       timers.removeHead();
     }
     return new FiredRange(count, publishedCount, lastDueMs, lastOffset);
+  }
+
+  private void prefetchTimers(long throughMs, int maxCount, TimerSink sink) {
+    prefetchedCount = 0;
+    timers.forFirstEntries(
+        throughMs - startMs,
+        maxCount,
+        (page, index) -> {
+          prefetchedQueueIds[prefetchedCount] = (int) page.getAttribute(index);
+          prefetchedPositions[prefetchedCount++] = page.getPosition(index);
+        });
+    sink.prefetchTimers(prefetchedQueueIds, prefetchedPositions, prefetchedCount);
   }
 
   /** Passes those timers without a routing hash to {@code sink} that firing could publish. */

@@ -95,7 +95,9 @@ final class MillisecondSlots implements FiringOrder {
   @Override
   public void forFirstEntries(long throughMs, int count, ObjIntConsumer<EntryBatch> action) {
     int remainingCount = count;
-    for (int dueMs = firstSlot; dueMs < slots.length && dueMs <= throughMs; dueMs++) {
+    for (int dueMs = firstSlot;
+        dueMs < slots.length && dueMs <= throughMs && remainingCount > 0;
+        dueMs++) {
       EntryFifo slot = slots[dueMs];
       if (slot != null) {
         remainingCount -= slot.forFirstEntries(remainingCount, action);

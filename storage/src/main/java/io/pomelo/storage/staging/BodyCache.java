@@ -3,12 +3,18 @@ package io.pomelo.storage.staging;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.pomelo.storage.ShardedLongMap;
+import io.pomelo.storage.log.RecordReader;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Allocates pages within the memory budget, and finds the records of indexed ones by position. */
 final class BodyCache {
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** The processor's own prefetcher loads the rest of a longer record. */
+  private static final int PREFETCHED_BYTES = 4 * CACHE_LINE_BYTES;
 
   private final StagingLimits limits;
   private final ByteBufAllocator allocator;
@@ -88,9 +94,41 @@ final class BodyCache {
     if (address == ShardedLongMap.MISSING_VALUE) {
       return false;
     }
-    BodyPage page = Objects.requireNonNull(indexedPages.get((int) (address >>> Integer.SIZE)));
-    target.writeBytes(page.getBuffer(), (int) address, size);
+    target.writeBytes(getPage(address).getBuffer(), (int) address, size);
     return true;
+  }
+
+  /**
+   * See {@link RecordReader#prefetchCached}. Finding a record is a chain of cache misses. Each loop
+   * here follows one link for all records, so that their misses overlap.
+   */
+  long prefetchRecords(long[] positions, int count) {
+    long[] foundAddresses = positions;
+    int foundCount = 0;
+    for (int i = 0; i < count; i++) {
+      long address = addresses.get(positions[i]);
+      if (address != ShardedLongMap.MISSING_VALUE) {
+        foundAddresses[foundCount++] = address;
+      }
+    }
+    ByteBuffer[] views = new ByteBuffer[foundCount];
+    for (int i = 0; i < foundCount; i++) {
+      views[i] = getPage(foundAddresses[i]).getView();
+    }
+    long sum = 0;
+    for (int offset = 0; offset < PREFETCHED_BYTES; offset += CACHE_LINE_BYTES) {
+      for (int i = 0; i < foundCount; i++) {
+        sum += views[i].get(Math.min((int) foundAddresses[i] + offset, views[i].limit() - 1));
+      }
+    }
+    for (int i = 0; i < foundCount; i++) {
+      sum += getPage(foundAddresses[i]).getBuffer().refCnt();
+    }
+    return sum;
+  }
+
+  private BodyPage getPage(long address) {
+    return Objects.requireNonNull(indexedPages.get((int) (address >>> Integer.SIZE)));
   }
 
   private void indexRecord(BodyPage page, long position, int offset) {

@@ -14,6 +14,7 @@ final class BodyPage {
 
   private final int pageId;
   private final ByteBuf buffer;
+  private final ByteBuffer view;
   private int recordCount;
   private long highestPosition;
 
@@ -24,6 +25,7 @@ final class BodyPage {
   BodyPage(int pageId, ByteBuf buffer) {
     this.pageId = pageId;
     this.buffer = buffer;
+    view = buffer.nioBuffer(0, buffer.capacity());
   }
 
   static int computeStoredSize(int recordSize) {
@@ -36,6 +38,11 @@ final class BodyPage {
 
   ByteBuf getBuffer() {
     return buffer;
+  }
+
+  /** Returns the buffer's whole memory, from which a load takes far fewer instructions. */
+  ByteBuffer getView() {
+    return view;
   }
 
   int getRecordCount() {

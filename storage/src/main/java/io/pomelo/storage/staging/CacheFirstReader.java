@@ -46,6 +46,11 @@ final class CacheFirstReader implements RecordReader {
   }
 
   @Override
+  public long prefetchCached(long[] positions, int count) {
+    return cache.prefetchRecords(positions, count);
+  }
+
+  @Override
   public @Nullable CachedRange findCachedRange(long position) {
     return log.findCachedRange(position);
   }

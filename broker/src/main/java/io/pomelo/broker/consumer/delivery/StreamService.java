@@ -97,6 +97,11 @@ public final class StreamService implements AssignmentListener {
     liveDelivery.deliverRecord(queueId, offset, position, size, checksum, tagHash);
   }
 
+  /** Returns whether the streams of the queue receive each message as it is published. */
+  public boolean hasRoute(int queueId) {
+    return streams.getCursorIndex().getRoute(queueId) != StreamRoute.NONE;
+  }
+
   /** Loads the routes of the first {@code count} queues into the processor's cache. */
   public long prefetchQueues(int[] queueIds, int count) {
     CursorIndex cursorIndex = streams.getCursorIndex();
