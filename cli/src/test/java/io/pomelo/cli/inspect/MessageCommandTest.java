@@ -10,6 +10,7 @@ import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ReachableGroups;
 import io.pomelo.client.cluster.MessageId;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.server.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,9 +19,11 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 class MessageCommandTest {
   @Test
+  @ExpectedFailure(bug = "find-succeeds-with-partial-result", message = "exit code of a partial")
   void findSearchesTheReachableGroupAndNamesTheOther(@TempDir Path directory) throws Exception {
     try (LocalCluster cluster =
         LocalCluster.builder(directory)
@@ -62,7 +65,9 @@ class MessageCommandTest {
 
       CommandResult found = findKey(cluster, keysByGroupId.get(0));
 
-      assertThat(found.parseJson().findValuesAsString("key")).containsExactly(keysByGroupId.get(0));
+      assertThat(found.exitCode()).as("exit code of a partial result").isOne();
+      assertThat(JsonMapper.shared().readTree(found.output()).findValuesAsString("key"))
+          .containsExactly(keysByGroupId.get(0));
       assertThat(found.errorOutput()).contains("may be incomplete", "groups [1]");
       findKey(cluster, keysByGroupId.get(1)).assertError(1, "no message was found", "groups [1]");
       cluster.killNodes(cluster.listNodeIds());

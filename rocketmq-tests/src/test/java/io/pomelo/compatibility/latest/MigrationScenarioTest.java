@@ -15,6 +15,7 @@ import io.pomelo.client.TopicSettings;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.compatibility.TestCluster;
 import io.pomelo.migration.MigrateCommand;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.security.Permission;
 import io.pomelo.protocol.security.Quotas;
 import io.pomelo.protocol.security.Secret;
@@ -397,6 +398,33 @@ class MigrationScenarioTest extends Scenario {
     assertThat(moved.getRetryMaxTimes()).isEqualTo(3);
     assertThat(moved.getGroupRetryPolicy().getCustomizedRetryPolicy().getNext())
         .containsExactly(1000, 7000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bug = "migration-omits-source-settings", message = "Stop the producers")
+  void refusesToEnableADisabledConsumerGroup(boolean isDisabledDuringCopy) throws Exception {
+    createTopics(1, "a", "b");
+    commitOffset(getQueue("a"), 0);
+    SubscriptionGroupConfig config = new SubscriptionGroupConfig();
+    config.setGroupName(group);
+    config.setConsumeEnable(isDisabledDuringCopy);
+    sourceApi.createSubscriptionGroup(source.getBrokerAddress("b"), config, TIMEOUT_MS);
+    MigrationOperator operator =
+        addResource(
+            new MigrationOperator(
+                source.getNameServer(), getTargetAddress(), List.of(topic), TIMEOUT));
+    if (isDisabledDuringCopy) {
+      operator.awaitPrompt("Stop the producers");
+      config.setConsumeEnable(false);
+      sourceApi.createSubscriptionGroup(source.getBrokerAddress("b"), config, TIMEOUT_MS);
+      operator.pressEnter();
+    }
+
+    operator.awaitPrompt("error: ");
+
+    assertThat(operator.getOutput().getLast()).contains("consumeEnable=false", group);
+    assertThat(operator.awaitExitCode()).isOne();
   }
 
   @Test

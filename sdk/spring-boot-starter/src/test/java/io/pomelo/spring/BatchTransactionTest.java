@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.pomelo.client.ReceivedMessage;
+import io.pomelo.protocol.ExpectedFailure;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.ArrayList;
@@ -26,6 +27,13 @@ import org.springframework.util.ClassUtils;
 class BatchTransactionTest {
   private static final String IN_FAILED_SQL_TRANSACTION = "25P02";
   private static final String QUERY_CANCELED = "57014";
+  private static final String FOREIGN_KEY_VIOLATION = "23503";
+
+  record MessageListener(Runnable body) {
+    public void handleMessage(ReceivedMessage message) {
+      body.run();
+    }
+  }
 
   record BatchListener(Consumer<List<ReceivedMessage>> body) {
     public void handleBatch(List<ReceivedMessage> messages) {
@@ -98,6 +106,43 @@ class BatchTransactionTest {
                         assertThat(TransactionSynchronizationManager.isSynchronizationActive())
                             .isFalse())))
         .isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bug = "spring-single-message-acknowledged-after-rollback", message = "failure of")
+  void singleMessageFailsIfItsTransactionIsAborted(boolean takesList) {
+    SQLException failure = createAbortFailure(FOREIGN_KEY_VIOLATION);
+
+    assertThat(handleMessage(registerAsBean(createManager(failure)), takesList))
+        .as("failure of the message")
+        .isNotNull()
+        .hasCause(failure);
+  }
+
+  private static SQLException createAbortFailure(String firstSqlState) {
+    return new SQLException(
+        "aborted", IN_FAILED_SQL_TRANSACTION, new SQLException("statement failed", firstSqlState));
+  }
+
+  /** Returns the failure of one message, or null if it is acknowledged. */
+  private static Throwable handleMessage(JdbcTransactionManager manager, boolean takesList) {
+    return handleMessage(() -> runTransaction(manager, () -> {}), takesList);
+  }
+
+  private static Throwable handleMessage(Runnable body, boolean takesList) {
+    if (takesList) {
+      ListenerMethod method = createListener(messages -> body.run());
+      return catchThrowable(() -> method.invokeWithBatch(Arrays.asList(new ReceivedMessage[1])));
+    }
+    MessageListener listener = new MessageListener(body);
+    ListenerMethod method =
+        new ListenerMethod(
+            listener,
+            ClassUtils.getMethod(MessageListener.class, "handleMessage", ReceivedMessage.class),
+            () -> listener);
+    return catchThrowable(
+        () -> method.createHandler().handleMessage(createStub(ReceivedMessage.class, Map.of())));
   }
 
   private static void runTransaction(JdbcTransactionManager manager, Runnable action) {

@@ -22,6 +22,8 @@ import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.ChangeSubscriptionsRequest;
 import io.pomelo.protocol.metadata.ChangeSubscriptionsRequest.Action;
 import io.pomelo.protocol.metadata.GroupStatus;
+import io.pomelo.protocol.metadata.ShardMove;
+import io.pomelo.protocol.metadata.StartPolicy;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.fault.UndoList;
 import io.pomelo.simulation.kernel.Kernel;
@@ -310,7 +312,7 @@ class PartialSubscriptionScenarioTest extends PartialSubscriptionCases {
   @Test
   @ExpectedFailure(
       bug = "partial-deletion-keeps-old-progress",
-      message = "could not find the following")
+      message = "could not find the following|some elements were not found")
   void leaderThatHasLoggedAJoinWithoutItsMajorityDiscardsTheOldProgress() {
     recreateSubscriptionDuringOutage(
         () -> {
@@ -338,6 +340,127 @@ class PartialSubscriptionScenarioTest extends PartialSubscriptionCases {
 
     assertEachQueueDelivers(listBodies(0, 5));
     scenario.checkPromises();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "partial-deletion-keeps-old-progress",
+      message = "could not find the following|some elements were not found")
+  void runningMemberOfAnIsolatedGroupRestartsWithTheNewSubscription() {
+    startMemberPastOldMessages(1);
+    var _ = scenario.beginMajorityOutage();
+    Runnable heal = isolateGroup(1);
+    deleteInGroup(0);
+    commitOffset(NAME, 0);
+
+    heal.run();
+
+    assertMemberHandlesOldMessages();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "partial-deletion-keeps-old-progress",
+      message = "could not find the following|some elements were not found")
+  void creationThatPrecedesTheImportOfASurvivingSubscriptionRestartsIt() {
+    startMemberPastOldMessages(1);
+
+    // The import, which keeps the start at the latest, can win the race.
+    for (int attempt = 0; findStartPolicy() == StartPolicy.LATEST; attempt++) {
+      assertThat(attempt).as("attempts").isLessThan(20);
+      deleteInGroup(0);
+      commitOffset(NAME, 0);
+      scenario.runForMs(1010);
+    }
+
+    assertMemberHandlesOldMessages();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "partial-deletion-keeps-old-progress",
+      message = "could not find the following|some elements were not found")
+  void moveFromAGroupThatHasMissedARecreationDiscardsTheOldProgress() {
+    startMemberPastOldMessages(2);
+    var _ = scenario.beginMajorityOutage();
+    scenario.workload.getChecker().expectSplits();
+    Machine controller = selectControllerLeaderThatLeadsNoGroup();
+    var _ = admin.getGrowth().setGroupStatusAsync(2, GroupStatus.DRAINING);
+    for (int elapsedMs = 0;
+        getLeader(2).getMetadata().getShards().moves().stream().noneMatch(ShardMove::isPending);
+        elapsedMs++) {
+      assertThat(elapsedMs).isLessThan(10_000);
+      scenario.runForMs(1);
+    }
+    Runnable healController =
+        new UndoList().blockBothDirections(listHosts(2), List.of(controller.getHost()));
+    Runnable healOthers = isolateGroup(2);
+    deleteInGroup(0);
+    commitOffset(NAME, 0);
+
+    healOthers.run();
+    scenario.runForMs(10_000);
+    healController.run();
+    scenario.runUntil(
+        "the topic has left group 2",
+        () -> getLeader(0).getMetadata().getTopic(NAME).listRanges(2).isEmpty());
+    startConsumer(new ScriptedClient(scenario), ConsumerBuilder::startAtLatest);
+
+    scenario.runForMs(10_000);
+    assertThat(handledBodies).containsAll(listBodies(0, 5));
+  }
+
+  @Test
+  void importOfAnotherGroupRestartsNoMember() {
+    ScriptedClient client = new ScriptedClient(scenario);
+    new UndoList().blockBothDirections(listHosts(0), List.of(client.machine.getHost()));
+    startConsumer(client, builder -> builder);
+    topic.sendBodies(topic.listKeys().get(1), listBodies(0, 5));
+    var _ = scenario.beginMajorityOutage();
+    Runnable heal = isolateGroup(1);
+    deleteInGroup(0);
+    scenario.runForMs(1000);
+
+    heal.run();
+    scenario.runForMs(10_000);
+
+    assertThat(handledBodies).isEqualTo(listBodies(0, 5));
+  }
+
+  /** The member reaches only that group, which alone has messages. */
+  private void startMemberPastOldMessages(int groupId) {
+    topic.sendBodies(topic.listKeys().get(groupId), listBodies(0, 5));
+    scenario.runForMs(3000);
+    ScriptedClient client = new ScriptedClient(scenario);
+    new UndoList()
+        .blockBothDirections(listOtherHosts(groupId), List.of(client.machine.getHost()));
+    startConsumer(client, ConsumerBuilder::startAtLatest);
+    scenario.runForMs(3000);
+    assertThat(handledBodies).isEmpty();
+  }
+
+  private void assertMemberHandlesOldMessages() {
+    scenario.runForMs(10_000);
+    assertThat(handledBodies).containsExactlyElementsOf(listBodies(0, 5));
+  }
+
+  private StartPolicy findStartPolicy() {
+    return getTable(0).findSubscription(NAME, topic.metadata.topicId()).start();
+  }
+
+  /** Restarts the controller's leader until it is a follower of group 0 or 1. */
+  private Machine selectControllerLeaderThatLeadsNoGroup() {
+    for (int attempt = 0; ; attempt++) {
+      assertThat(attempt).as("elections").isLessThan(20);
+      Machine leader = scenario.cluster.getControllerGroup().findLeader().orElseThrow();
+      if (leader.getConfig().groupId() != 2 && !Scenario.getReplica(leader).isLeader()) {
+        return leader;
+      }
+      Runnable restart = Scenario.stopNode(leader);
+      scenario.runForMs(3000);
+      restart.run();
+      scenario.runForMs(5000);
+    }
   }
 
   @Test
@@ -463,18 +586,18 @@ class PartialSubscriptionScenarioTest extends PartialSubscriptionCases {
 
   /** Blocks the links to all other nodes, until the result is run. Clients still reach it. */
   private Runnable isolateGroup(int groupId) {
-    Runnable heal =
-        new UndoList()
-            .blockBothDirections(
-                listHosts(groupId),
-                IntStream.range(0, GROUP_COUNT)
-                    .filter(otherId -> otherId != groupId)
-                    .boxed()
-                    .flatMap(otherId -> listHosts(otherId).stream())
-                    .toList());
+    Runnable heal = new UndoList().blockBothDirections(listHosts(groupId), listOtherHosts(groupId));
     // The controller may have to elect another leader.
     scenario.runForMs(4000);
     return heal;
+  }
+
+  private List<Host> listOtherHosts(int groupId) {
+    return IntStream.range(0, GROUP_COUNT)
+        .filter(otherId -> otherId != groupId)
+        .boxed()
+        .flatMap(otherId -> listHosts(otherId).stream())
+        .toList();
   }
 
   private void stepClocks(int groupId, long stepMs) {
