@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Parameters;
     name = "remove-group",
     description = {
       "Move a group's keys to the other groups, and remove it once it is empty.",
-      "Its backlog, timers and open transactions move with the keys. Repeating the command is safe."
+      "Its messages, timers and open transactions move with the keys. Repeating the command is safe."
     })
 final class ClusterRemoveGroupCommand implements Callable<Integer> {
   record Result(int groupId, String status) {}
@@ -37,9 +38,13 @@ final class ClusterRemoveGroupCommand implements Callable<Integer> {
   private int groupId;
 
   @Option(
-      names = "--await-retention",
+      names = "--discard-acknowledged",
       description =
-          "Copy acknowledged messages too, so that they can be replayed until their retention ends.")
+          "Delete the messages that all subscriptions have acknowledged, instead of copying them.")
+  private boolean discardsAcknowledged;
+
+  /** The default, which release 0.4.0 had as an option. */
+  @Option(names = "--await-retention", hidden = true)
   private boolean awaitsRetention;
 
   @Option(
@@ -55,8 +60,10 @@ final class ClusterRemoveGroupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     cluster.checkPrimaryDirectory();
-    if (cancels && awaitsRetention) {
-      throw cluster.newUsageError("--cancel and --await-retention exclude each other");
+    if (Stream.of(cancels, discardsAcknowledged, awaitsRetention).filter(isSet -> isSet).count()
+        > 1) {
+      throw cluster.newUsageError(
+          "--cancel, --discard-acknowledged and --await-retention exclude each other");
     }
     try (PomeloClient client = cluster.openClient()) {
       AdminClient admin = client.newAdminClient();
@@ -71,17 +78,18 @@ final class ClusterRemoveGroupCommand implements Callable<Integer> {
   }
 
   private boolean removeGroup(AdminClient admin) throws IOException, InterruptedException {
-    GroupStatus status = awaitsRetention ? GroupStatus.DRAINING_BY_RETENTION : GroupStatus.DRAINING;
+    GroupStatus status =
+        discardsAcknowledged ? GroupStatus.DRAINING : GroupStatus.DRAINING_BY_RETENTION;
     Topology topology = admin.describeCluster().getTopology();
     GroupMetadata group = topology.findGroup(groupId);
 
-    if (group != null && group.status() != status) {
+    if (group != null && group.status() != status && (group.isActive() || discardsAcknowledged)) {
       force.requireConfirmation(
           "Remove group "
               + groupId
-              + (awaitsRetention
-                  ? "?"
-                  : "? Its acknowledged messages can then no longer be replayed."));
+              + (discardsAcknowledged
+                  ? "? Its acknowledged messages can then no longer be replayed."
+                  : "?"));
     }
     try {
       admin.getGrowth().setGroupStatus(groupId, status);

@@ -9,7 +9,6 @@ import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.layout.FreePorts;
@@ -34,7 +33,6 @@ class RemoveGroupCommandTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedFailure(bug = "remove-group-deletes-retained-messages", message = "but was: DRAINING")
   void keepsAcknowledgedMessagesByDefault() throws Exception {
     try (LocalCluster cluster =
             LocalCluster.builder(directory)
@@ -59,6 +57,12 @@ class RemoveGroupCommandTest {
       // A stopped group stays in the metadata, and applies only the last status.
       cluster.killNodes(cluster.listGroupNodeIds(1));
       assertThat(startRemoval(admin, "--force")).isEqualTo(GroupStatus.DRAINING_BY_RETENTION);
+      assertThat(startRemoval(admin, "--force", "--discard-acknowledged"))
+          .isEqualTo(GroupStatus.DRAINING);
+      assertThat(startRemoval(admin, "--await-retention"))
+          .isEqualTo(GroupStatus.DRAINING_BY_RETENTION);
+      runClusterCommand(directory, "remove-group", 1, "--await-retention", "--discard-acknowledged")
+          .assertError(2, "exclude each other");
       cluster.startNodes();
       assertThat(runClusterCommand(directory, "remove-group", 1).parseJson().get("status"))
           .hasToString("\"removed\"");
@@ -71,9 +75,7 @@ class RemoveGroupCommandTest {
     runClusterCommand(
             directory,
             "remove-group",
-            Stream.concat(
-                    Stream.of("1", "--no-wait"), Stream.of(options))
-                .toArray())
+            Stream.concat(Stream.of("1", "--no-wait"), Stream.of(options)).toArray())
         .parseJson();
     return admin.describeCluster().getTopology().findGroup(1).status();
   }
