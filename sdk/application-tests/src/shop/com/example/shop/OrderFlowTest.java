@@ -460,7 +460,10 @@ class OrderFlowTest {
       MethodInterceptor refuseStatements =
           call -> {
             if (call.getMethod().getName().matches("setSavepoint|.*Statement")) {
-              throw new SQLException("current transaction is aborted", "25P02");
+              throw new SQLException(
+                  "current transaction is aborted",
+                  "25P02",
+                  new SQLException("duplicate key value", "23505"));
             }
             return call.proceed();
           };

@@ -1,12 +1,10 @@
 package io.pomelo.spring;
 
-import java.sql.SQLException;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /**
- * What is known of the database transactions of one listener call with several messages.
+ * Detects the database transactions of a batch that {@link AbortDetector} cannot probe.
  *
  * <p>A transaction manager that is no bean reports nothing, but it erases the thread's transaction
  * name when it ends a top-level transaction, and suspends the enclosing one for any other. So the
@@ -22,7 +20,6 @@ final class BatchTransactions implements AutoCloseable {
 
   private boolean isSuspensionUnexplained;
   private boolean hasUncheckedTransaction;
-  private @Nullable SQLException abortCause;
 
   private BatchTransactions() {}
 
@@ -57,14 +54,6 @@ final class BatchTransactions implements AutoCloseable {
 
   void recordResumption() {
     hasUncheckedTransaction |= isSuspensionUnexplained;
-  }
-
-  void recordAbort(SQLException cause) {
-    abortCause = cause;
-  }
-
-  Optional<SQLException> findAbortCause() {
-    return Optional.ofNullable(abortCause);
   }
 
   /** The result is complete after {@link #close}. */

@@ -1,13 +1,9 @@
 package io.pomelo.spring;
 
 import java.lang.ref.WeakReference;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.SQLFeatureNotSupportedException;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.WeakHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -84,23 +80,6 @@ final class CommitTracker implements BeanPostProcessor {
     }
   }
 
-  /**
-   * PostgreSQL reports an aborted transaction at every statement except its COMMIT. Any other
-   * failure of the savepoint aborts the transaction too.
-   */
-  private static Optional<SQLException> findAbortCause(Connection connection) {
-    try {
-      if (connection.getMetaData().supportsSavepoints()) {
-        connection.setSavepoint();
-      }
-      return Optional.empty();
-    } catch (SQLFeatureNotSupportedException e) {
-      return Optional.empty();
-    } catch (SQLException e) {
-      return Optional.of(e);
-    }
-  }
-
   private static final class ExecutionListener implements TransactionExecutionListener {
     @Override
     public void beforeBegin(TransactionExecution transaction) {
@@ -126,9 +105,8 @@ final class CommitTracker implements BeanPostProcessor {
     public void beforeCommit(TransactionExecution transaction) {
       ConnectionHolder connection = findOwnConnection(transaction);
       if (connection != null) {
-        BatchTransactions.findCurrent()
-            .ifPresent(
-                batch -> findAbortCause(connection.getConnection()).ifPresent(batch::recordAbort));
+        AbortDetector.findCurrent()
+            .ifPresent(detector -> detector.probeTransaction(connection.getConnection()));
       }
     }
 

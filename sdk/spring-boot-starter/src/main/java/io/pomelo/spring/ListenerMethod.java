@@ -67,19 +67,15 @@ final class ListenerMethod {
   MessageHandler createHandler() {
     Function<ReceivedMessage, Object> converter =
         Objects.requireNonNull(CONVERTERS.get(method.getParameterTypes()[0]));
-    return message -> invokeWith(converter.apply(message));
+    return message -> invokeAndDetectAbort(converter.apply(message), /* hasSingleMessage= */ true);
   }
 
-  /**
-   * A method may ignore the failed statement of a duplicate. If that aborts its transaction, the
-   * other messages must be retried, but a single one must still be acknowledged.
-   */
   void invokeWithBatch(List<ReceivedMessage> messages) throws Exception {
     if (!HAS_SPRING_JDBC || messages.size() == 1) {
-      invokeWith(messages);
+      invokeAndDetectAbort(messages, messages.size() == 1);
     } else if (requiresSingleMessages) {
       for (ReceivedMessage message : messages) {
-        invokeWith(Collections.singletonList(message));
+        invokeAndDetectAbort(Collections.singletonList(message), /* hasSingleMessage= */ true);
       }
     } else {
       invokeAndCheckTransactions(messages);
@@ -89,7 +85,7 @@ final class ListenerMethod {
   private void invokeAndCheckTransactions(List<ReceivedMessage> messages) throws Exception {
     BatchTransactions batch = BatchTransactions.beginBatch();
     try (batch) {
-      invokeWith(messages);
+      invokeAndDetectAbort(messages, /* hasSingleMessage= */ false);
     }
     if (batch.hasUncheckedTransaction()) {
       requiresSingleMessages = true;
@@ -99,7 +95,18 @@ final class ListenerMethod {
       LOGGER.warn(reason);
       throw new IllegalStateException(reason);
     }
-    Optional<SQLException> abortCause = batch.findAbortCause();
+  }
+
+  /**
+   * A method may ignore the failed statement of a duplicate. If that aborts its transaction, the
+   * other messages must be retried, but a single one must still be acknowledged.
+   */
+  private void invokeAndDetectAbort(Object argument, boolean hasSingleMessage) throws Exception {
+    AbortDetector detector = AbortDetector.beginCall(hasSingleMessage);
+    try (detector) {
+      invokeWith(argument);
+    }
+    Optional<SQLException> abortCause = detector.findAbortCause();
     if (abortCause.isPresent()) {
       throw new IllegalStateException(
           method

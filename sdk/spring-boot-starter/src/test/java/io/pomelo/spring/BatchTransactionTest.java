@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.pomelo.client.ReceivedMessage;
-import io.pomelo.protocol.ExpectedFailure;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.function.Consumer;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.support.JdbcTransactionManager;
@@ -28,6 +28,7 @@ class BatchTransactionTest {
   private static final String IN_FAILED_SQL_TRANSACTION = "25P02";
   private static final String QUERY_CANCELED = "57014";
   private static final String FOREIGN_KEY_VIOLATION = "23503";
+  private static final String UNIQUE_VIOLATION = "23505";
 
   record MessageListener(Runnable body) {
     public void handleMessage(ReceivedMessage message) {
@@ -110,7 +111,6 @@ class BatchTransactionTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "spring-single-message-acknowledged-after-rollback", message = "failure of")
   void singleMessageFailsIfItsTransactionIsAborted(boolean takesList) {
     SQLException failure = createAbortFailure(FOREIGN_KEY_VIOLATION);
 
@@ -118,6 +118,49 @@ class BatchTransactionTest {
         .as("failure of the message")
         .isNotNull()
         .hasCause(failure);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void duplicateKeyFailsABatchButNoSingleMessage(boolean takesList) {
+    JdbcTransactionManager manager =
+        registerAsBean(createManager(createAbortFailure(UNIQUE_VIOLATION)));
+
+    assertThat(handleBatch(manager)).isNotNull();
+    assertThat(handleMessage(manager, takesList)).isNull();
+  }
+
+  @Test
+  void duplicateKeyExcusesNoOtherTransactionOfTheMessage() {
+    SQLException failure = createAbortFailure(FOREIGN_KEY_VIOLATION);
+    Runnable body =
+        () ->
+            List.of(failure, createAbortFailure(UNIQUE_VIOLATION))
+                .forEach(each -> runTransaction(registerAsBean(createManager(each)), () -> {}));
+
+    assertThat(handleMessage(body, /* takesList= */ false)).hasCause(failure);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PostgreSQL, true", "MySQL, false"})
+  void refusedSavepointFailsASingleMessageOnlyIfItAborts(String productName, boolean isAborted) {
+    JdbcTransactionManager manager =
+        createManager(new SQLException("savepoint failed", QUERY_CANCELED), productName);
+
+    assertThat(handleMessage(registerAsBean(manager), /* takesList= */ false) != null)
+        .isEqualTo(isAborted);
+  }
+
+  @Test
+  void singleMessageIsAcknowledgedAfterAnExplicitRollback() {
+    JdbcTransactionManager manager =
+        registerAsBean(createManager(createAbortFailure(FOREIGN_KEY_VIOLATION)));
+    Runnable body =
+        () ->
+            new TransactionTemplate(manager)
+                .executeWithoutResult(status -> status.setRollbackOnly());
+
+    assertThat(handleMessage(body, /* takesList= */ false)).isNull();
   }
 
   private static SQLException createAbortFailure(String firstSqlState) {
@@ -155,10 +198,17 @@ class BatchTransactionTest {
   }
 
   private static JdbcTransactionManager createManager(SQLException savepointFailure) {
+    return createManager(savepointFailure, "PostgreSQL");
+  }
+
+  private static JdbcTransactionManager createManager(
+      SQLException savepointFailure, String productName) {
     return new JdbcTransactionManager(
         createStub(
             DataSource.class,
             Map.of(
+                "getDatabaseProductName",
+                () -> productName,
                 "setSavepoint",
                 () -> {
                   throw savepointFailure;
