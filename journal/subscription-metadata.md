@@ -33,7 +33,7 @@ The tests are in `PartialSubscriptionScenarioTest` and its base class, unless an
 | A move, also to an added group | The source waits for a pending start, and the target for the source's subscriptions. The target starts those that the source lacked | `moveFromAGroupThatLacksTheSubscription...`, `ConsumerMoveScenarioTest`, seeds with `--growth` |
 | A reset | It creates a missing subscription through the controller, and overrides a pending start | `resetCoversAGroupThatLacksTheSubscription` |
 | An open transaction or a pending timer | A start is a visible position, so a message that waits follows it | `SplitResetScenarioTest#subscriptionAtLatestKeepsExactlyTheWaitingMessages` |
-| Deletion and re-creation | A new `createdVersion` discards the old progress. Members keep a subscription alive. A delayed request changes nothing | `groupThatHasMissedADeletion...`, `subscriptionWithAMemberInAnotherGroup...`, `delayedRequestsToTheController...` |
+| Deletion and re-creation | A new `createdVersion` discards the old progress. Members keep a subscription alive, [until it is created again](bugs/partial-deletion-keeps-old-progress.md). A delayed request changes nothing | `groupThatHasMissedADeletion...`, `subscriptionWithAMemberInAnotherGroup...`, `delayedRequestsToTheController...` |
 | A topic's deletion | Its tombstone removes its subscriptions | `deletedTopicLeavesNoSubscriptionToItsSuccessor` |
 | A restore or promotion | A group follows the table again. A recovering controller confirms nothing, and adopts the table with the groups' metadata | `RestoreScenarioTest#restoreKeepsASubscriptionFromAfterTheBackup`, `SubscriptionCatalogTest` |
 | A memory limit in another group | That group reports it, does not expire the topic, and creates the subscription later | `copyThatALimitRefusesIsReportedAndRetainsItsMessages` |

@@ -8,7 +8,6 @@ import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
@@ -310,9 +309,6 @@ class PartialSubscriptionScenarioTest extends PartialSubscriptionCases {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "partial-deletion-keeps-old-progress",
-      message = "could not find the following|some elements were not found")
   void leaderThatHasLoggedAJoinWithoutItsMajorityDiscardsTheOldProgress() {
     recreateSubscriptionDuringOutage(
         () -> {
@@ -343,9 +339,6 @@ class PartialSubscriptionScenarioTest extends PartialSubscriptionCases {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "partial-deletion-keeps-old-progress",
-      message = "could not find the following|some elements were not found")
   void runningMemberOfAnIsolatedGroupRestartsWithTheNewSubscription() {
     startMemberPastOldMessages(1);
     var _ = scenario.beginMajorityOutage();
@@ -359,9 +352,6 @@ class PartialSubscriptionScenarioTest extends PartialSubscriptionCases {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "partial-deletion-keeps-old-progress",
-      message = "could not find the following|some elements were not found")
   void creationThatPrecedesTheImportOfASurvivingSubscriptionRestartsIt() {
     startMemberPastOldMessages(1);
 
@@ -377,9 +367,6 @@ class PartialSubscriptionScenarioTest extends PartialSubscriptionCases {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "partial-deletion-keeps-old-progress",
-      message = "could not find the following|some elements were not found")
   void moveFromAGroupThatHasMissedARecreationDiscardsTheOldProgress() {
     startMemberPastOldMessages(2);
     var _ = scenario.beginMajorityOutage();
@@ -432,8 +419,7 @@ class PartialSubscriptionScenarioTest extends PartialSubscriptionCases {
     topic.sendBodies(topic.listKeys().get(groupId), listBodies(0, 5));
     scenario.runForMs(3000);
     ScriptedClient client = new ScriptedClient(scenario);
-    new UndoList()
-        .blockBothDirections(listOtherHosts(groupId), List.of(client.machine.getHost()));
+    new UndoList().blockBothDirections(listOtherHosts(groupId), List.of(client.machine.getHost()));
     startConsumer(client, ConsumerBuilder::startAtLatest);
     scenario.runForMs(3000);
     assertThat(handledBodies).isEmpty();

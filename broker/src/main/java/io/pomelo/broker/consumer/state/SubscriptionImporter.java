@@ -13,6 +13,7 @@ import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.SubscriptionMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -133,15 +134,18 @@ public final class SubscriptionImporter {
     }
     // An expiry that was computed without these watermarks must not take effect.
     directory.incrementSubscriptionVersion(id.topicId());
+    List<Integer> slots = new ArrayList<>();
     for (MovedQueue queue : moved.queues()) {
       if (isQueueOf(id, queue.queueId())) {
         importQueue(subscription, queue, position);
+        slots.add(directory.getSlot(queue.queueId()));
       }
     }
     var _ = state.getStarts().removeIfComplete(subscription);
     for (KeyLease lease : moved.leases()) {
       state.getKeyLeases().importLease(subscription, lease, position);
     }
+    state.getReconciler().restartIfRecreated(subscription, moved, slots);
     if (subscription.getMembers().isEmpty()
         && !subscription.getSelfAssignment().hasLocks(directory.getExpiredLockPosition())) {
       addMembers(subscription, moved);

@@ -3,6 +3,7 @@ package io.pomelo.broker.consumer.state;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.StartPosition;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,13 +85,18 @@ public final class SubscriptionReconciler {
   public SubscriptionMetadata describeSubscription(Subscription subscription) {
     SubscriptionHistory history = registry.getEntry(subscription.getId()).history();
     boolean hasStart = history.hasCurrentStart();
-    return new SubscriptionMetadata(
+    StartPolicy start =
         switch (hasStart ? history.start() : Start.EARLIEST) {
           case EARLIEST -> StartPolicy.EARLIEST;
           case LATEST -> StartPolicy.LATEST;
           case CHOSEN_BY_CLIENT -> StartPolicy.CHOSEN_BY_CLIENT;
-        },
-        hasStart ? Math.max(0, history.createdMs() + starts.getClockLagMs()) : 0,
+        };
+    // The missing time tells an import from a creation; see requiresRestart.
+    boolean statesTime =
+        hasStart && (start.skipsMessages() || state.getFormatVersion() < FormatVersion.V5);
+    return new SubscriptionMetadata(
+        start,
+        statesTime ? Math.max(0, history.createdMs() + starts.getClockLagMs()) : 0,
         subscription.getTagFilter().getTags(),
         subscription.getConditionHash(),
         0,
@@ -128,6 +135,7 @@ public final class SubscriptionReconciler {
           previousTopic
               .byConsumerGroup()
               .forEach((name, old) -> applyChange(new SubscriptionId(name, entry.getKey()), old));
+          restartRecreatedSubscriptions(entry.getKey(), previous);
         }
       }
     }
@@ -155,6 +163,55 @@ public final class SubscriptionReconciler {
     } else {
       starts.cancelStart(subscription);
     }
+  }
+
+  /** Members can have kept a subscription alive while another group has created it again. */
+  private void restartRecreatedSubscriptions(int topicId, SubscriptionTable previous) {
+    TopicMetadata topic = queueTable.findTopicById(topicId);
+    TopicQueues queues = directory.findTopic(topicId);
+    if (topic == null || queues == null || !previous.isImported(topic)) {
+      return;
+    }
+    for (Subscription subscription : queues.getSubscriptions()) {
+      SubscriptionMetadata metadata = findMetadata(subscription.getId());
+      if (metadata != null && requiresRestart(metadata, previous.version())) {
+        recordStart(subscription, metadata);
+        restartQueues(subscription, IntStream.range(0, queues.getSlotCount()).boxed().toList());
+      }
+    }
+  }
+
+  /** Restarts imported queues if their source had missed the subscription's re-creation. */
+  void restartIfRecreated(Subscription subscription, MovedSubscription moved, List<Integer> slots) {
+    SubscriptionMetadata metadata = findMetadata(subscription.getId());
+    if (metadata != null
+        && isManaged(subscription.getId().topicId())
+        && requiresRestart(metadata, moved.createdVersion())) {
+      restartQueues(subscription, slots);
+    }
+  }
+
+  /**
+   * Returns whether a consumer has created {@code metadata} after {@code knownVersion}, with a
+   * start that the earlier progress may have passed. Progress beyond a start at the latest is that
+   * of the members since then, so it skips nothing.
+   */
+  private boolean requiresRestart(SubscriptionMetadata metadata, long knownVersion) {
+    return state.getFormatVersion() >= FormatVersion.V5
+        && metadata.createdVersion() > knownVersion
+        && !metadata.start().skipsMessages()
+        && metadata.startMs() > 0;
+  }
+
+  /** Has the effect of a reset to the earliest, so no earlier commit of an owner counts. */
+  private void restartQueues(Subscription subscription, List<Integer> slots) {
+    for (int slot : slots) {
+      subscription.getSelfAssignment().markReset(subscription.getQueues().getQueueId(slot));
+      subscription.setProgress(slot, new QueueProgress(0, List.of()));
+    }
+    // An expiry that was computed from the earlier watermarks must not take effect.
+    directory.incrementSubscriptionVersion(subscription.getId().topicId());
+    state.renewAssignments(subscription, slots);
   }
 
   private void createSubscriptions(int topicId) {
@@ -209,6 +266,13 @@ public final class SubscriptionReconciler {
   }
 
   private void startSubscription(Subscription subscription, SubscriptionMetadata metadata) {
+    recordStart(subscription, metadata);
+    for (int slot = 0; slot < subscription.getQueues().getSlotCount(); slot++) {
+      starts.startQueue(subscription, subscription.getQueues().getQueueId(slot), metadata);
+    }
+  }
+
+  private void recordStart(Subscription subscription, SubscriptionMetadata metadata) {
     SubscriptionHistory history =
         registry
             .getEntry(subscription.getId())
@@ -225,9 +289,6 @@ public final class SubscriptionReconciler {
         history.withStart(
             start, metadata.startMs() == 0 ? 0 : Math.max(createdMs, history.deletedMs() + 1)),
         0);
-    for (int slot = 0; slot < subscription.getQueues().getSlotCount(); slot++) {
-      starts.startQueue(subscription, subscription.getQueues().getQueueId(slot), metadata);
-    }
   }
 
   private void adoptFilter(Subscription subscription, SubscriptionMetadata metadata) {
