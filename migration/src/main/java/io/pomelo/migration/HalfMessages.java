@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Properties;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.rocketmq.common.MixAll;
@@ -16,6 +17,18 @@ import org.apache.rocketmq.common.topic.TopicValidator;
 /** Reads a broker's transactions as its own check service does. */
 final class HalfMessages {
   private HalfMessages() {}
+
+  /** Throws if the broker stores its half messages where {@link #countUndecided} misses them. */
+  static void checkBroker(String brokerName, Properties settings) {
+    if (Boolean.parseBoolean(settings.getProperty("transRocksDBEnable"))
+        && !Boolean.parseBoolean(settings.getProperty("transWriteOriginTransHalfEnable"))) {
+      throw new MigrationException(
+          "broker '"
+              + brokerName
+              + "' has transRocksDBEnable=true, so its undecided transactions cannot be read; set"
+              + " transWriteOriginTransHalfEnable=true, and wait until the earlier ones are decided");
+    }
+  }
 
   /**
    * Returns an upper bound of the transactions that can still commit a message to {@code topics}.

@@ -50,6 +50,11 @@ public final class MigrateCommand implements Callable<Integer> {
   @Option(names = "--target-tls", description = "Connect to Pomelo with TLS.")
   private boolean targetUsesTls;
 
+  @Option(
+      names = "--enable-disabled-groups",
+      description = "Let the consumer groups that have consumeEnable=false consume on Pomelo.")
+  private boolean enablesDisabledGroups;
+
   @Option(names = "--help", usageHelp = true, description = "Show this help.")
   boolean isHelpRequested;
 
@@ -80,7 +85,7 @@ public final class MigrateCommand implements Callable<Integer> {
     confirmations.startReading();
     try (RemoteCluster source = new RemoteCluster(sourceAddresses, "SOURCE", sourceUsesTls);
         RemoteCluster target = new RemoteCluster(targetAddresses, "TARGET", targetUsesTls)) {
-      Migration migration = new Migration(source, target, topics);
+      Migration migration = new Migration(source, target, topics, enablesDisabledGroups);
       copyBacklog(migration);
       copyUntilConfirmed(migration, "Stop the producers and then the consumers, and press Enter.");
       output.accept(migration.switchClusters());

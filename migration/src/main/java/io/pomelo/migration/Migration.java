@@ -20,6 +20,7 @@ import org.apache.rocketmq.remoting.protocol.subscription.SubscriptionGroupConfi
 final class Migration {
   private final RemoteCluster source;
   private final RemoteCluster target;
+  private final boolean enablesDisabledGroups;
   private final Map<String, TopicMirror> mirrorsByTopic = new TreeMap<>();
   private final Set<String> brokerNames = new TreeSet<>();
   private final Set<String> groups = new TreeSet<>();
@@ -29,7 +30,12 @@ final class Migration {
   private final LongAdder timerCount = new LongAdder();
   private boolean isSwitched;
 
-  Migration(RemoteCluster source, RemoteCluster target, List<String> topics) {
+  Migration(
+      RemoteCluster source,
+      RemoteCluster target,
+      List<String> topics,
+      boolean enablesDisabledGroups) {
+    this.enablesDisabledGroups = enablesDisabledGroups;
     this.source = source;
     this.target = target;
     topics.forEach(topic -> mirrorsByTopic.put(topic, new TopicMirror(source, target, topic)));
@@ -119,8 +125,12 @@ final class Migration {
    */
   private void copyGroupSettings() {
     Map<String, SubscriptionGroupConfig> configsByGroup = new TreeMap<>();
+    Set<String> disabledGroups = new TreeSet<>();
     for (String brokerName : brokerNames) {
       for (SubscriptionGroupConfig config : source.listGroupConfigs(brokerName)) {
+        if (groups.contains(config.getGroupName()) && !config.isConsumeEnable()) {
+          disabledGroups.add(config.getGroupName());
+        }
         if (groups.contains(config.getGroupName()) && !hasDefaultSettings(config)) {
           configsByGroup.merge(
               config.getGroupName(),
@@ -128,6 +138,13 @@ final class Migration {
               (known, other) -> other.isConsumeMessageOrderly() ? other : known);
         }
       }
+    }
+    if (!disabledGroups.isEmpty() && !enablesDisabledGroups) {
+      throw new MigrationException(
+          "the consumer groups "
+              + disabledGroups
+              + " have consumeEnable=false, but Pomelo cannot disable a group; make sure that their"
+              + " consumers stay stopped, and pass --enable-disabled-groups");
     }
     String targetBroker = mirrorsByTopic.values().iterator().next().getFirstTargetBroker();
     for (SubscriptionGroupConfig config : configsByGroup.values()) {
@@ -150,6 +167,7 @@ final class Migration {
     String name = queue.getBrokerName();
     if (brokerNames.add(name)) {
       Properties settings = source.describeBroker(queue);
+      HalfMessages.checkBroker(name, settings);
       timers.addBroker(name, settings);
       invisibleMessages.addBroker(name, settings, timers.getHorizonMs());
     }

@@ -15,7 +15,6 @@ import io.pomelo.client.TopicSettings;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.compatibility.TestCluster;
 import io.pomelo.migration.MigrateCommand;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.security.Permission;
 import io.pomelo.protocol.security.Quotas;
 import io.pomelo.protocol.security.Secret;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.apache.rocketmq.client.ClientConfig;
 import org.apache.rocketmq.client.consumer.AckCallback;
 import org.apache.rocketmq.client.consumer.AckResult;
@@ -387,7 +387,8 @@ class MigrationScenarioTest extends Scenario {
         .setCustomizedRetryPolicy(new CustomizedRetryPolicy(new long[] {1000, 7000}));
     sourceApi.createSubscriptionGroup(source.getBrokerAddress("b"), config, TIMEOUT_MS);
 
-    startMigration().confirmStep("Start the applications");
+    (isEnabledOnSource ? startMigration() : startMigration("--enable-disabled-groups"))
+        .confirmStep("Start the applications");
 
     SubscriptionGroupConfig moved =
         sourceApi
@@ -402,7 +403,6 @@ class MigrationScenarioTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "migration-omits-source-settings", message = "Stop the producers")
   void refusesToEnableADisabledConsumerGroup(boolean isDisabledDuringCopy) throws Exception {
     createTopics(1, "a", "b");
     commitOffset(getQueue("a"), 0);
@@ -410,10 +410,7 @@ class MigrationScenarioTest extends Scenario {
     config.setGroupName(group);
     config.setConsumeEnable(isDisabledDuringCopy);
     sourceApi.createSubscriptionGroup(source.getBrokerAddress("b"), config, TIMEOUT_MS);
-    MigrationOperator operator =
-        addResource(
-            new MigrationOperator(
-                source.getNameServer(), getTargetAddress(), List.of(topic), TIMEOUT));
+    MigrationOperator operator = startCommand();
     if (isDisabledDuringCopy) {
       operator.awaitPrompt("Stop the producers");
       config.setConsumeEnable(false);
@@ -592,13 +589,16 @@ class MigrationScenarioTest extends Scenario {
     return reader;
   }
 
-  private MigrationOperator startMigration() throws Exception {
-    MigrationOperator operator =
-        addResource(
-            new MigrationOperator(
-                source.getNameServer(), getTargetAddress(), List.of(topic), TIMEOUT));
+  private MigrationOperator startMigration(String... options) throws Exception {
+    MigrationOperator operator = startCommand(options);
     operator.awaitPrompt("Stop the producers");
     return operator;
+  }
+
+  private MigrationOperator startCommand(String... options) throws Exception {
+    List<String> arguments = Stream.concat(Stream.of(options), Stream.of(topic)).toList();
+    return addResource(
+        new MigrationOperator(source.getNameServer(), getTargetAddress(), arguments, TIMEOUT));
   }
 
   private void createTopics(int queuesPerBroker, String... brokerNames) throws Exception {
