@@ -28,4 +28,4 @@ surviving node still led, and the query then timed out. A read that times out no
 ## Decisions
 
 - `ReachableGroups` exposes only queries. A reset or a deletion that skipped a group would be wrong.
-- `message find` exits with 1 if it found nothing and a group is missing, since an empty list reads as proof of absence.
+- `message find` [exits with 1](bugs/find-succeeds-with-partial-result.md) if a group is missing. It prints no empty list then, since that reads as proof of absence.

@@ -53,18 +53,20 @@ public final class MessageCommand {
       List<MessageDetails> messages =
           limit.truncateRows(
               output.awaitResult("Searching", search.readPageAsync(limit.getFetchCount())));
-      if (!groups.listMissingGroupIds().isEmpty()) {
-        String omission =
-            "the broker groups "
-                + groups.listMissingGroupIds()
-                + " have no reachable leader, and were not searched";
-        // An empty list would read as proof that the messages do not exist.
-        if (messages.isEmpty()) {
-          throw new CommandFailedException("no message was found, but " + omission);
-        }
-        output.getErr().println("The list may be incomplete: " + omission + ".");
+      List<Integer> missingGroupIds = groups.listMissingGroupIds();
+      // An empty list would read as proof that the messages do not exist.
+      if (missingGroupIds.isEmpty() || !messages.isEmpty()) {
+        output.printRows("messages", messages, MessageViews::toJson, MessageViews::toRow);
       }
-      output.printRows("messages", messages, MessageViews::toJson, MessageViews::toRow);
+      if (!missingGroupIds.isEmpty()) {
+        throw new CommandFailedException(
+            "%s the broker groups %s have no reachable leader, and were not searched"
+                .formatted(
+                    messages.isEmpty()
+                        ? "no message was found, but"
+                        : "the list may be incomplete:",
+                    missingGroupIds));
+      }
     }
   }
 }

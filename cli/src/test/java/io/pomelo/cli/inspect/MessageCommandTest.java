@@ -10,7 +10,6 @@ import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ReachableGroups;
 import io.pomelo.client.cluster.MessageId;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.server.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,7 +22,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 class MessageCommandTest {
   @Test
-  @ExpectedFailure(bug = "find-succeeds-with-partial-result", message = "exit code of a partial")
   void findSearchesTheReachableGroupAndNamesTheOther(@TempDir Path directory) throws Exception {
     try (LocalCluster cluster =
         LocalCluster.builder(directory)
