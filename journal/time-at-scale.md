@@ -195,3 +195,8 @@ The table has 50 s of the first run. Times are in ms, and the last three columns
 
 The last leader had just taken over from a machine whose host withheld about half of its time. That machine had held every generator's callers for 7 s, which is the worst window. The other slow windows were not attributed.
 What stands in the way is unchanged: packets, and the slowest group's latency becoming every group's.
+
+## Questions for 0.5.0
+
+One group on one machine [fails over within a second](failover-warm-up.md), so only separate machines can answer these. What do the surviving nodes and the clients of 24 groups do in the 20 s after
+all leaders are killed? How do 0.4.0 and 0.5.0 compare on the same machines, and what is the highest rate that those hold? Two groups rehearse the scripts.
