@@ -37,6 +37,13 @@ public final class AdmissionScheduler<F extends Flow> {
 
   private static final long MIN_WINDOW_COST = 512 << 10;
 
+  // The windows follow the recent throughput, which a new leader lacks, and which falls with every
+  // stall of the machine. So neither shrinks below what the slowest plausible machine with the
+  // node's
+  // memory commits in 30 ms: 4 MiB with the default budget. See journal/window-floor.md.
+  private static final int MEMORY_BYTES_PER_FLOOR_COST = 1024;
+  private static final long MAX_FLOOR_COST = 4 << 20;
+
   /** Far below a send timeout, so that a client learns that its send is not stored. */
   private static final long MAX_WAIT_MS = 1000;
 
@@ -89,8 +96,13 @@ public final class AdmissionScheduler<F extends Flow> {
     updateMs = readMonotonicMs();
     nextExpiryMs = updateMs;
     reserve = new TokenBucket(MIN_RESERVE_COST_PER_SECOND, RESERVE_BURST_MS, updateMs);
-    commitWindow = new CommitWindow(updateMs, MIN_WINDOW_COST / 2);
-    backlogWindow = new BacklogWindow(updateMs, MIN_WINDOW_COST);
+    long floorCost =
+        Math.clamp(
+            context.options().memoryBudgetBytes() / MEMORY_BYTES_PER_FLOOR_COST,
+            MIN_WINDOW_COST / 2,
+            MAX_FLOOR_COST);
+    commitWindow = new CommitWindow(updateMs, floorCost);
+    backlogWindow = new BacklogWindow(updateMs, Math.max(MIN_WINDOW_COST, floorCost));
     queue = new FairQueue(context.options().getWaitingSendBytes(), MIN_WINDOW_COST / 2);
   }
 

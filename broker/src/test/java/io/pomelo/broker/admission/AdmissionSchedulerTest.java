@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
+import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
@@ -16,6 +17,7 @@ import io.pomelo.protocol.metadata.ShardMove;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.producer.LeaderTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
@@ -78,6 +80,33 @@ class AdmissionSchedulerTest {
 
     assertThat(heavy.takeResults()).hasSize(12).containsOnly(ErrorCode.NONE);
     assertThat(fixture.readBodies("orders").indexOf("l")).isEqualTo(1);
+  }
+
+  /** A failover of 150 ms leaves 4,400 such sends at 29,200 a second. */
+  @Test
+  void newLeaderWithTheDefaultMemoryProposesTheBacklogOfAFailoverAtOnce() {
+    try (BrokerFixture node = new BrokerFixture(new BrokerOptions(4L << 30, 1L << 30))) {
+      TopicMetadata topic = node.createTopic("orders", 1);
+      node.setLeader(false);
+      node.setLeader(true);
+      TestProducer backlog = node.newProducer("");
+      TestProducer late = node.newProducer("");
+      TestMessage[] messages = new TestMessage[100];
+      Arrays.fill(messages, TestMessage.of(topic, "k", "b".repeat(256)));
+
+      for (int sequence = 1; sequence <= 44; sequence++) {
+        node.sendRequest(
+            backlog.connection, FrameType.PRODUCE, backlog.encodeBatch(0, sequence, 0, messages));
+      }
+      node.sendRequest(
+          late.connection,
+          FrameType.PRODUCE,
+          late.encodeBatch(0, 1, 0, TestMessage.of(topic, "k", "late")));
+      node.advanceMs(100);
+
+      // It would have overtaken every batch that waited for admission.
+      assertThat(node.readBodies("orders").indexOf("late")).isEqualTo(4400);
+    }
   }
 
   @Test
