@@ -200,3 +200,5 @@ What stands in the way is unchanged: packets, and the slowest group's latency be
 
 One group on one machine [fails over within a second](failover-warm-up.md), so only separate machines can answer these. What do the surviving nodes and the clients of 24 groups do in the 20 s after
 all leaders are killed? How do 0.4.0 and 0.5.0 compare on the same machines, and what is the highest rate that those hold? Two groups rehearse the scripts.
+
+## Release 0.5.0

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoint section of a {@link GroupDirectory}. The replica thread only copies watermarks;
- * the per-queue encoding runs on the background executor.
+ * the per-queue encoding runs on the background executor. It visits each subscription once, because
+ * tens of thousands of them exceed the processor's caches; see journal/checkpoint-capture.md.
  */
 final class GroupCheckpoint {
   private static final String SECTION_NAME = "consumer-groups";
@@ -33,17 +34,31 @@ final class GroupCheckpoint {
   private static final String SEEKS_SECTION_NAME = "recent-seeks";
   private static final int FORMAT_VERSION = 1;
 
+  private static final Encodable EMPTY_SELF_ASSIGNMENT =
+      target -> new SelfAssignment().encode(target);
+
   private GroupCheckpoint() {}
 
-  static void captureDirectory(GroupDirectory directory, CheckpointBuilder builder) {
+  /** Returns the subscriptions that may have state for the other sections. */
+  static List<Subscription> captureDirectory(GroupDirectory directory, CheckpointBuilder builder) {
     long lastMembershipId = directory.getLastMembershipId();
     long subscriptionVersion = directory.getSubscriptionVersion();
     long lastLockPosition = directory.getLastLockPosition();
     long expiredLockPosition = directory.getExpiredLockPosition();
     List<Encodable> members =
         directory.getMembers().stream().map(GroupCheckpoint::copyMember).toList();
-    List<Encodable> subscriptions =
-        directory.listSubscriptions().stream().map(GroupCheckpoint::copySubscription).toList();
+    List<Encodable> subscriptions = new ArrayList<>(directory.getSubscriptionCount());
+    List<Subscription> extendedSubscriptions = new ArrayList<>();
+    for (Subscription subscription : directory.listSubscriptions()) {
+      SelfAssignment selfAssignment = subscription.getSelfAssignment();
+      boolean isEmpty = selfAssignment.isEmpty();
+      subscriptions.add(
+          copySubscription(
+              subscription, isEmpty ? EMPTY_SELF_ASSIGNMENT : new SelfAssignment(selfAssignment)));
+      if (!isEmpty || subscription.hasKeyLeases() || subscription.wasLastMemberUpToDate()) {
+        extendedSubscriptions.add(subscription);
+      }
+    }
     builder.addSection(
         SECTION_NAME,
         _ -> {
@@ -56,6 +71,7 @@ final class GroupCheckpoint {
           Wire.writeList(section, subscriptions);
           return section.writeLong(lastLockPosition).writeLong(expiredLockPosition);
         });
+    return extendedSubscriptions;
   }
 
   static void captureTopicVersions(GroupDirectory directory, CheckpointBuilder builder) {
@@ -82,22 +98,26 @@ final class GroupCheckpoint {
     }
   }
 
-  static void captureConfirmations(GroupDirectory directory, CheckpointBuilder builder) {
+  static void captureConfirmations(List<Subscription> subscriptions, CheckpointBuilder builder) {
     captureQueueStates(
-        directory, builder, CONFIRMATIONS_SECTION_NAME, SelfAssignment::getConfirmationsByQueueId);
+        subscriptions,
+        builder,
+        CONFIRMATIONS_SECTION_NAME,
+        SelfAssignment::getConfirmationsByQueueId);
     captureQueueStates(
-        directory, builder, CHANGES_SECTION_NAME, SelfAssignment::getChangesByQueueId);
-    captureQueueStates(directory, builder, SEEKS_SECTION_NAME, SelfAssignment::getSeeksByQueueId);
+        subscriptions, builder, CHANGES_SECTION_NAME, SelfAssignment::getChangesByQueueId);
+    captureQueueStates(
+        subscriptions, builder, SEEKS_SECTION_NAME, SelfAssignment::getSeeksByQueueId);
   }
 
   /** Adds no section if there is no state. The states must be immutable. */
   private static void captureQueueStates(
-      GroupDirectory directory,
+      List<Subscription> subscriptions,
       CheckpointBuilder builder,
       String sectionName,
       Function<SelfAssignment, Map<Integer, ? extends Encodable>> statesGetter) {
     List<Encodable> entries = new ArrayList<>();
-    for (Subscription subscription : directory.listSubscriptions()) {
+    for (Subscription subscription : subscriptions) {
       SubscriptionId id = subscription.getId();
       statesGetter
           .apply(subscription.getSelfAssignment())
@@ -127,7 +147,10 @@ final class GroupCheckpoint {
     }
   }
 
-  static void captureKeyLeases(GroupDirectory directory, CheckpointBuilder builder) {
+  static void captureKeyLeases(
+      GroupDirectory directory,
+      List<Subscription> extendedSubscriptions,
+      CheckpointBuilder builder) {
     List<Long> membershipIds =
         directory.getMembers().stream()
             .filter(Member::obeysKeyLeases)
@@ -135,7 +158,7 @@ final class GroupCheckpoint {
             .toList();
     List<Integer> drainingQueueIds = List.copyOf(directory.getDrainingQueueIds());
     List<Encodable> subscriptions =
-        directory.listSubscriptions().stream()
+        extendedSubscriptions.stream()
             .filter(
                 subscription ->
                     subscription.hasKeyLeases()
@@ -143,7 +166,7 @@ final class GroupCheckpoint {
             .map(GroupCheckpoint::copyKeyLeases)
             .toList();
     List<SubscriptionId> upToDateIds =
-        directory.listSubscriptions().stream()
+        extendedSubscriptions.stream()
             .filter(Subscription::wasLastMemberUpToDate)
             .map(Subscription::getId)
             .toList();
@@ -276,12 +299,11 @@ final class GroupCheckpoint {
     directory.addMember(member);
   }
 
-  private static Encodable copySubscription(Subscription subscription) {
-    ProgressTable progress = subscription.getProgress().createCopy();
+  private static Encodable copySubscription(Subscription subscription, Encodable selfAssignment) {
+    Encodable progress = subscription.getProgress().createSnapshot();
     OwnershipTable ownership = subscription.getOwnership().createCopy();
     TagFilter tagFilter = subscription.getTagFilter();
     long conditionHash = subscription.getConditionHash();
-    SelfAssignment selfAssignment = new SelfAssignment(subscription.getSelfAssignment());
     List<Member> members = subscription.getMembers();
     return target -> {
       Wire.writeString(target, subscription.getGroup().getName());

@@ -4,6 +4,7 @@ import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -168,9 +169,9 @@ public final class GroupDirectory {
 
   /** Returns all subscriptions, by topic id and then in order of creation. */
   public List<Subscription> listSubscriptions() {
-    return topicsById.values().stream()
-        .flatMap(topic -> topic.getSubscriptions().stream())
-        .toList();
+    List<Subscription> subscriptions = new ArrayList<>(subscriptionCount);
+    topicsById.values().forEach(topic -> subscriptions.addAll(topic.getSubscriptions()));
+    return subscriptions;
   }
 
   /** Returns the topic of a queue, or null if the topic has no subscription. */

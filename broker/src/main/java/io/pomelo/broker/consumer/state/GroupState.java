@@ -112,9 +112,9 @@ public final class GroupState {
   }
 
   public void captureCheckpoint(CheckpointBuilder builder) {
-    GroupCheckpoint.captureDirectory(directory, builder);
+    List<Subscription> extendedSubscriptions = GroupCheckpoint.captureDirectory(directory, builder);
     if (getFormatVersion() >= FormatVersion.V4) {
-      GroupCheckpoint.captureKeyLeases(directory, builder);
+      GroupCheckpoint.captureKeyLeases(directory, extendedSubscriptions, builder);
       starts.captureCheckpoint(builder);
     }
     if (registry.isEnabled()) {
@@ -122,7 +122,7 @@ public final class GroupState {
       suspensions.captureCheckpoint(builder);
       GroupCheckpoint.captureTopicVersions(directory, builder);
       GroupCheckpoint.captureLeavingMembers(directory, builder);
-      GroupCheckpoint.captureConfirmations(directory, builder);
+      GroupCheckpoint.captureConfirmations(extendedSubscriptions, builder);
     }
   }
 

@@ -7,10 +7,11 @@ import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** The acknowledged offsets of a subscription's queues, by {@linkplain TopicQueues slot}. */
-public final class ProgressTable implements Encodable {
+public final class ProgressTable {
   private final long[] watermarks;
 
   /** Has only the slots with acknowledged ranges, which most queues lack. Lists are immutable. */
@@ -36,22 +37,19 @@ public final class ProgressTable implements Encodable {
     return table;
   }
 
-  @Override
-  public void encode(ByteBuf target) {
-    for (int slot = 0; slot < watermarks.length; slot++) {
-      getProgress(slot).encode(target);
-    }
-    Wire.writeBytes(target, handedOverSlots.toByteArray());
-  }
-
-  ProgressTable createCopy() {
-    ProgressTable copy = new ProgressTable(watermarks.clone());
-    if (rangeCount > 0) {
-      copy.rangesBySlot.putAll(rangesBySlot);
-      copy.rangeCount = rangeCount;
-    }
-    copy.handedOverSlots.or(handedOverSlots);
-    return copy;
+  /** Returns the current state, which any thread may encode for {@link #decode}. */
+  Encodable createSnapshot() {
+    long[] copiedWatermarks = watermarks.clone();
+    Map<Integer, List<OffsetRange>> copiedRanges =
+        rangeCount == 0 ? Map.of() : new Int2ObjectHashMap<>(rangesBySlot);
+    byte[] handedOverBits = handedOverSlots.toByteArray();
+    return target -> {
+      for (int slot = 0; slot < copiedWatermarks.length; slot++) {
+        new QueueProgress(copiedWatermarks[slot], copiedRanges.getOrDefault(slot, List.of()))
+            .encode(target);
+      }
+      Wire.writeBytes(target, handedOverBits);
+    };
   }
 
   /** See {@link Subscription#remapSlots}. A new queue starts at offset 0. */

@@ -68,6 +68,17 @@ public final class SelfAssignment implements Encodable {
     resetQueueIds.addAll(original.resetQueueIds);
   }
 
+  /** Returns whether a checkpoint needs nothing of this, as with only native consumers. */
+  boolean isEmpty() {
+    return locksByQueueId.isEmpty()
+        && fencesByQueueId.isEmpty()
+        && unstartedQueueIds.isEmpty()
+        && resetQueueIds.isEmpty()
+        && confirmationsByQueueId.isEmpty()
+        && changesByQueueId.isEmpty()
+        && seeksByQueueId.isEmpty();
+  }
+
   void restoreState(ByteBuf source) {
     for (int queueId : Wire.readList(source, Wire::readVarInt)) {
       locksByQueueId.put(
