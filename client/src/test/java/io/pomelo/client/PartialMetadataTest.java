@@ -38,6 +38,41 @@ class PartialMetadataTest {
   }
 
   @Test
+  void eachFurtherTopicCostsTheSameBytes() {
+    sendToEach(0, 100);
+    long firstHalfBytes = cluster.sentMetadataBytes;
+
+    sendToEach(100, 200);
+
+    assertThat(cluster.sentMetadataBytes - firstHalfBytes).isLessThan(firstHalfBytes * 11 / 10);
+    assertThat(cluster.listRequests(FrameType.GET_METADATA)).hasSizeLessThan(210);
+  }
+
+  @Test
+  void furtherTopicOfANewerVersionUpdatesTheUsedOnesWithoutTheController() {
+    sendToEach(0, 5);
+    cluster.controllerMetadata = cluster.controllerMetadata.deleteTopic("topic-1");
+    cluster.brokerMetadata = cluster.controllerMetadata;
+
+    sendToEach(5, 6);
+
+    assertThat(cluster.listRequests(FrameType.WATCH_METADATA)).isEmpty();
+    cluster.awaitResult(sendTo("topic-2"));
+    cluster.awaitRefusal(sendTo("topic-1"), ErrorCode.TOPIC_NOT_FOUND);
+  }
+
+  @Test
+  void furtherTopicThatOnlyTheControllerKnowsIsFound() {
+    sendToEach(0, 5);
+    cluster.createTopic("newer", 0);
+
+    cluster.awaitResult(sendTo("newer"));
+
+    cluster.awaitRefusal(sendTo("missing"), ErrorCode.TOPIC_NOT_FOUND);
+    assertThat(cluster.groups.get(0).listBodies()).hasSize(6);
+  }
+
+  @Test
   void furtherTopicNeedsNoController() {
     cluster.awaitResult(sendTo("topic-1"));
     cluster.groups.get(1).electLeader(FakeCluster.NO_LEADER);
@@ -85,10 +120,14 @@ class PartialMetadataTest {
 
   @Test
   void producerMayUseMoreTopicsThanASelectionHolds() {
-    IntStream.range(0, TOPIC_COUNT)
-        .forEach(number -> cluster.awaitResult(sendTo("topic-" + number)));
+    sendToEach(0, TOPIC_COUNT);
 
     assertThat(cluster.groups.get(0).listBodies()).hasSize(TOPIC_COUNT);
+  }
+
+  private void sendToEach(int startNumber, int endNumber) {
+    IntStream.range(startNumber, endNumber)
+        .forEach(number -> cluster.awaitResult(sendTo("topic-" + number)));
   }
 
   private CompletableFuture<SendResult> sendTo(String topic) {

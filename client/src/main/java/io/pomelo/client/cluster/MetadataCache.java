@@ -280,7 +280,7 @@ public final class MetadataCache {
   /** Prefers connected brokers. The configured servers serve the first round, and as a fallback. */
   private List<Consumer<Callback<CoveringUpdate>>> listSources() {
     ConnectionPool connections = cluster.getConnections();
-    Call<CoveringUpdate> call = copy.createBrokerCall();
+    Call<CoveringUpdate> call = copy.createLookupCall();
     List<Consumer<Callback<CoveringUpdate>>> sources = new ArrayList<>();
     Set<Integer> retainedNodeIds = connections.listRetainedNodeIds();
     shuffleCopy(getMetadata().getNodes()).stream()
@@ -322,8 +322,14 @@ public final class MetadataCache {
           "the node belongs to cluster " + update.clusterId() + ", not " + metadata.getClusterId());
       return;
     }
-    lastAnsweredRound = round;
     roundBackoff.reset();
+    if (response.omittedCount() > 0 && !copy.hasCoverage(response.coverage())) {
+      // The version has changed, so the next round asks a broker for all used topics.
+      roundRunning = false;
+      startRound();
+      return;
+    }
+    lastAnsweredRound = round;
     refreshTask.ensureScheduled();
     completeLookups(lookup -> lookup.condition().test(metadata));
     if (lookups.stream().noneMatch(lookup -> lookup.firstRound() <= round)) {

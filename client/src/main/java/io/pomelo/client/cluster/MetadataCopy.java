@@ -23,8 +23,12 @@ final class MetadataCopy {
   /** The coverage of a copy with all topics. A lower coverage counts the first used names. */
   private static final int ALL_TOPICS = Integer.MAX_VALUE;
 
-  /** A response, with the coverage that its request has asked for. */
-  record CoveringUpdate(MetadataUpdate update, int coverage) {}
+  /**
+   * A response, with the coverage that its request has asked for.
+   *
+   * @param omittedCount the first names that the request left out, because the copy covered them
+   */
+  record CoveringUpdate(MetadataUpdate update, int coverage, int omittedCount) {}
 
   /** In order of first use. */
   private final Map<String, Integer> coveragesByName = new LinkedHashMap<>();
@@ -32,6 +36,9 @@ final class MetadataCopy {
   private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY_FOR_CLIENT;
   private volatile boolean needsAllTopics = true;
   private int coverage;
+
+  /** Whether the last two partial images could have been merged, so that the next probably can. */
+  private boolean isVersionStable;
 
   /** Any thread may call this. */
   ClusterMetadata getMetadata() {
@@ -67,6 +74,23 @@ final class MetadataCopy {
             new GetMetadataRequest(version, selection, metadata.getShards().isEnabled()));
   }
 
+  /**
+   * Like {@link #createBrokerCall}, but asks only for the names that the copy lacks if their topics
+   * can probably be merged into it. Otherwise each further name would load all used topics again.
+   */
+  Call<CoveringUpdate> createLookupCall() {
+    int nameCount = coveragesByName.size();
+    int omittedCount = coverage;
+    if (!isVersionStable || !canSelectTopics() || omittedCount == nameCount) {
+      return createBrokerCall();
+    }
+    List<String> names = coveragesByName.keySet().stream().skip(omittedCount).toList();
+    return new Call<>(
+        FrameType.GET_METADATA,
+        new GetMetadataRequest(0, new TopicSelection(0, names)),
+        body -> new CoveringUpdate(MetadataUpdate.decode(body), nameCount, omittedCount));
+  }
+
   Call<CoveringUpdate> createControllerCall() {
     return createCall(
         FrameType.WATCH_METADATA,
@@ -77,9 +101,16 @@ final class MetadataCopy {
   /** Ignores a response that would lower the version or the coverage, or is of another cluster. */
   void applyUpdate(CoveringUpdate response) {
     MetadataUpdate update = response.update();
+    isVersionStable &= response.omittedCount() == 0;
     if (coverage == ALL_TOPICS) {
       if (!TopicSelection.isPartialImage(update)) {
         metadata = metadata.applyUpdate(update);
+      }
+    } else if (response.omittedCount() > 0 && TopicSelection.isPartialImage(update)) {
+      isVersionStable = metadata.canMergeImage(update);
+      if (isVersionStable && response.coverage() > coverage) {
+        metadata = metadata.mergeImage(update);
+        coverage = response.coverage();
       }
     } else if (update.isFullImage()
         && update.version() >= Math.max(1, metadata.getVersion())
@@ -87,6 +118,7 @@ final class MetadataCopy {
       ClusterMetadata image = ClusterMetadata.EMPTY_FOR_CLIENT.applyUpdate(update);
       int imageCoverage = TopicSelection.isPartialImage(update) ? response.coverage() : ALL_TOPICS;
       if (imageCoverage >= coverage) {
+        isVersionStable = metadata.canMergeImage(update);
         metadata = image.applyMoves(metadata.getAppliedMoveIds());
         coverage = imageCoverage;
       }
@@ -105,8 +137,7 @@ final class MetadataCopy {
   private Call<CoveringUpdate> createCall(
       FrameType type, BiFunction<Long, @Nullable TopicSelection, Encodable> bodyFactory) {
     int nameCount = coveragesByName.size();
-    boolean selectsTopics =
-        !needsAllTopics && coverage != ALL_TOPICS && nameCount <= TopicSelection.MAX_NAME_COUNT;
+    boolean selectsTopics = canSelectTopics();
     int requestedCoverage = selectsTopics ? nameCount : ALL_TOPICS;
     long knownVersion = hasCoverage(requestedCoverage) ? metadata.getVersion() : 0;
     return new Call<>(
@@ -115,6 +146,12 @@ final class MetadataCopy {
             ? bodyFactory.apply(
                 0L, new TopicSelection(knownVersion, List.copyOf(coveragesByName.keySet())))
             : bodyFactory.apply(knownVersion, null),
-        body -> new CoveringUpdate(MetadataUpdate.decode(body), requestedCoverage));
+        body -> new CoveringUpdate(MetadataUpdate.decode(body), requestedCoverage, 0));
+  }
+
+  private boolean canSelectTopics() {
+    return !needsAllTopics
+        && coverage != ALL_TOPICS
+        && coveragesByName.size() <= TopicSelection.MAX_NAME_COUNT;
   }
 }

@@ -196,18 +196,9 @@ public final class ClusterMetadata implements Encodable {
     if (move == null || !move.isPending()) {
       return this;
     }
-    return new ClusterMetadata(
-        clusterId,
-        version,
-        historyStartVersion,
-        topology,
-        credentials,
-        tombstones,
+    return withLayout(
         topics.applyChanges(new HashMap<>(LayoutEditor.moveTopics(move, topics::peekTopic))),
-        unconfirmedSeal,
-        attributes,
         LayoutEditor.handOverShard(shards, move),
-        subscriptions,
         new AppliedMoves(
             getPublished(),
             Stream.concat(getAppliedMoveIds().stream(), Stream.of(moveId)).sorted().toList()));
@@ -220,6 +211,40 @@ public final class ClusterMetadata implements Encodable {
       result = result.applyMove(moveId);
     }
     return result;
+  }
+
+  /**
+   * Returns whether the partial {@code image} differs from this partial copy only in its topics.
+   * During a move, each also has only a part of the mappings.
+   */
+  public boolean canMergeImage(MetadataUpdate image) {
+    return image.version() == version
+        && image.clusterId().equals(clusterId)
+        && getPublished().shards.moves().isEmpty();
+  }
+
+  /** Adds the topics of an {@code image} that {@link #canMergeImage} accepts. */
+  public ClusterMetadata mergeImage(MetadataUpdate image) {
+    Map<String, @Nullable TopicMetadata> changes = new HashMap<>();
+    image.topics().forEach(topic -> changes.put(topic.name(), topic));
+    return withLayout(topics.applyChanges(changes), shards, null);
+  }
+
+  private ClusterMetadata withLayout(
+      TopicTable newTopics, ShardTable newShards, @Nullable AppliedMoves newAppliedMoves) {
+    return new ClusterMetadata(
+        clusterId,
+        version,
+        historyStartVersion,
+        topology,
+        credentials,
+        tombstones,
+        newTopics,
+        unconfirmedSeal,
+        attributes,
+        newShards,
+        subscriptions,
+        newAppliedMoves);
   }
 
   public List<NodeMetadata> getNodes() {
