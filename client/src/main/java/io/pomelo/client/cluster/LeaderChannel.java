@@ -51,7 +51,7 @@ public final class LeaderChannel {
   private final Queue<Callback<Integer>> leaderWaiters = new ArrayDeque<>(0);
   private final PeriodicTask silenceCheck;
   private int leaderId;
-  private boolean isLeaderPacing;
+  private boolean isBatchExpected;
   private long lastProgressNanos;
 
   LeaderChannel(
@@ -126,17 +126,20 @@ public final class LeaderChannel {
     releaseDeferredRequests();
   }
 
-  /** Records whether the leader's latest response says that it paces its commits. */
-  public void setLeaderPacing(boolean isPacing) {
-    isLeaderPacing = isPacing;
+  /**
+   * Records whether a producer has a batch in flight, and collects sends for the next. It must call
+   * this again at that batch's response.
+   */
+  public void setBatchExpected(boolean isExpected) {
+    isBatchExpected = isExpected;
   }
 
   /**
-   * Runs {@code task}, which sends a small request. While a pacing leader owes a response, it waits
-   * for that or for the next request, so that both share a packet and so do their responses.
+   * Runs {@code task}, which sends a small request. While a producer's batch is expected, it waits
+   * for the next request, so that both share a packet and so do their responses.
    */
   void runWithNextRequest(Runnable task) {
-    if (isLeaderPacing && !attempts.isEmpty()) {
+    if (isBatchExpected && !attempts.isEmpty()) {
       deferredRequests.add(task);
     } else {
       runtime.execute(task);
@@ -285,7 +288,9 @@ public final class LeaderChannel {
       if (receiver != null) {
         lastProgressNanos = runtime.getClock().getMonotonicNanos();
         receiver.onResponse(response);
-        releaseDeferredRequests();
+        if (!isBatchExpected || attempts.isEmpty()) {
+          releaseDeferredRequests();
+        }
       }
     }
 
@@ -303,6 +308,7 @@ public final class LeaderChannel {
           default -> {}
         }
       }
+      isBatchExpected = false;
       receiver.onFailure(failure);
       releaseDeferredRequests();
     }

@@ -211,7 +211,11 @@ public final class RequestBatcher<T, R> {
 
     private void finishRequest() {
       requestsInFlight--;
-      sendRequests();
+      if (items.size() >= maxItemCount) {
+        sendRequests();
+      } else if (!items.isEmpty()) {
+        leader.runWithNextRequest(this::sendRequests);
+      }
     }
   }
 

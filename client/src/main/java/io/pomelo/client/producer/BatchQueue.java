@@ -8,22 +8,28 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.locks.Condition;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The untransmitted batches of one broker group; calling threads append to the last. Its size
  * includes the batches that the group's session has taken and not yet released.
  */
 final class BatchQueue extends SendQueue {
-  /** What the session can transmit next. Nothing else wakes the event loop. */
-  enum Demand {
-    NONE,
-    FULL_BATCH,
-    ANY_BATCH
+  /**
+   * What the session can transmit next: a batch that is full, or has {@code minSendCount} sends.
+   * Nothing else wakes the event loop.
+   */
+  record Demand(int minSendCount) {
+    static final Demand ANY_BATCH = new Demand(0);
+    static final Demand FULL_BATCH = new Demand(Integer.MAX_VALUE);
   }
 
   private final ByteBufAllocator allocator;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
-  private Demand demand = Demand.ANY_BATCH;
+
+  /** Null while the session has a notification or a batch to process. */
+  private @Nullable Demand demand = Demand.ANY_BATCH;
+
   private int previousBatchBytes;
   private boolean groupFailing;
   private long failingSinceNanos;
@@ -53,7 +59,7 @@ final class BatchQueue extends SendQueue {
     }
     batch.addSend(send, route);
     reserveBytes(send.getBufferBytes());
-    return demand != Demand.NONE && checkDemand(demand);
+    return demand != null && checkDemand(demand);
   }
 
   /** Returns whether a batch satisfies {@code newDemand}; if not, the first that does notifies. */
@@ -61,8 +67,11 @@ final class BatchQueue extends SendQueue {
     Batch first = batches.peek();
     // Only the last batch can grow, so nothing is gained by holding back another one.
     boolean satisfied =
-        first != null && (newDemand == Demand.ANY_BATCH || first.isFull() || batches.size() > 1);
-    demand = satisfied ? Demand.NONE : newDemand;
+        first != null
+            && (first.getSends().size() >= newDemand.minSendCount()
+                || first.isFull()
+                || batches.size() > 1);
+    demand = satisfied ? null : newDemand;
     return satisfied;
   }
 

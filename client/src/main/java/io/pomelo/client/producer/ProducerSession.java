@@ -253,7 +253,10 @@ final class ProducerSession {
     }
     while (failedSends.isEmpty() && mayTransmitAfter(window.size(), byteCount)) {
       Optional<Batch> batch =
-          buffer.takeBatch(groupId, batchPacer.selectDemand(window.size(), nowNanos), batchLimit);
+          buffer.takeBatch(
+              groupId,
+              batchPacer.selectDemand(window.size(), countWindowSends(), nowNanos),
+              batchLimit);
       if (batch.isEmpty()) {
         return true;
       }
@@ -266,6 +269,14 @@ final class ProducerSession {
       }
     }
     return false;
+  }
+
+  private int countWindowSends() {
+    int sendCount = 0;
+    for (SequencedBatch entry : window) {
+      sendCount += entry.batch.getSends().size();
+    }
+    return sendCount;
   }
 
   private boolean needsSplit(SequencedBatch entry) {
@@ -350,7 +361,8 @@ final class ProducerSession {
   private void transmitBatch(SequencedBatch entry, long nowNanos) {
     entry.transmitted = true;
     entry.transmittedAtNanos = nowNanos;
-    batchPacer.recordTransmission(entry.batch.getSends().size(), nowNanos);
+    batchPacer.recordTransmission(countWindowSends(), nowNanos);
+    leader.setBatchExpected(batchPacer.isBatching());
     entry.hasTarget = leader.getLeaderId() != ErrorResponse.NO_LEADER;
     sendRequest(
         leaderClock == null ? entry.call : leaderClock.addDeadline(entry.call, entry.batch),
@@ -389,8 +401,9 @@ final class ProducerSession {
 
   private void handleResponse(SequencedBatch entry, PacedProduceResponse response) {
     entry.response = response.outcome();
-    batchPacer.recordResponse(entry.transmittedAtNanos, response.commitIntervalNanos());
-    leader.setLeaderPacing(response.commitIntervalNanos() > 0);
+    batchPacer.recordResponse(
+        countWindowSends(), entry.transmittedAtNanos, response.commitIntervalNanos());
+    leader.setBatchExpected(batchPacer.isBatching() && requestsInFlight > 0);
     lastActiveNanos = entry.transmittedAtNanos;
     while (!window.isEmpty() && window.element().response != null) {
       completeBatch(window.remove());

@@ -20,9 +20,13 @@ class RoundPacerTest {
   @CsvSource({
     "1, 4, 8, 500",
     "1, 100, 8, 125",
-    "1, 100, 100, 67",
+    "1, 100, 100, 50",
+    "1, 4, 100, 67",
+    "0, 4, 100, 500",
+    "0, 100, 4, 500",
+    "0, 100, 16, 167",
     "0.5, 100, 8, 250",
-    "0, 100, 100, 500"
+    "0, 100, 100, 72"
   })
   void roundsOfAnOpenLoopDependOnItsRateAndStreams(
       double pacingShare, int recordsPerEntry, int streamCount, int expectedRoundsPerSecond) {
@@ -44,7 +48,27 @@ class RoundPacerTest {
   }
 
   @Test
-  void sendersThatWaitForDeliveriesLoseUnderTwoPercent() {
+  void occasionalStallsDoNotEndThePacingOfAFlow() {
+    int roundCount = 0;
+    boolean hasUnsentRecords = false;
+    for (int timeMs = 0; timeMs < 3000; timeMs++) {
+      if (timeMs % 200 < 160) {
+        addRecords(100);
+        hasUnsentRecords = true;
+      }
+      if (tryStartRound(hasUnsentRecords ? 1 : 0, timeMs) && hasUnsentRecords) {
+        hasUnsentRecords = false;
+        roundCount += timeMs >= 2000 ? 1 : 0;
+      }
+    }
+
+    assertThat(roundCount).isBetween(5 * 160 / 7, 5 * (160 / 7 + 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "0, 32"})
+  void sendersThatWaitForDeliveriesLoseUnderTwoPercent(double pacingShare, int streamCount) {
+    pacer.setPacingShare(pacingShare);
     int roundTripMs = 2;
     int roundTripCount = 0;
     int publishTimeMs = 0;
@@ -52,7 +76,7 @@ class RoundPacerTest {
       if (timeMs == publishTimeMs) {
         addRecords(100);
       }
-      if (tryStartRound(1, timeMs) && timeMs >= publishTimeMs) {
+      if (tryStartRound(streamCount, timeMs) && timeMs >= publishTimeMs) {
         publishTimeMs = timeMs + roundTripMs;
         roundTripCount++;
       }
