@@ -6,6 +6,7 @@ import io.pomelo.client.AdminClient;
 import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
 import io.pomelo.client.TopicSettings;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.ResolvePullRequest.ConsumerKind;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -14,10 +15,12 @@ import io.pomelo.simulation.growth.OldSplits;
 import io.pomelo.simulation.stock.RemotingPorts;
 import io.pomelo.simulation.stock.StockConsumer;
 import io.pomelo.simulation.workload.SimulatedClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -66,6 +69,33 @@ class MergeScenarioTest {
     assertThat(handledNumbers)
         .as("%s", trace)
         .isEqualTo(IntStream.range(sentCount - BATCH_SIZE, sentCount).boxed().toList());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "upgrade-sealed-timer-overlaps-key", message = "order of returns")
+  void timerOfASealedQueueWaitsForTheRunningCallOfItsKey() {
+    ScriptedTopic topic = new ScriptedTopic(scenario, TOPIC, 1);
+    topic.sendMessages(List.of(topic.buildMessage("timer").delay(Duration.ofSeconds(5)).build()));
+    sealQueue();
+    topic.sendBodies(List.of("paid"));
+    List<String> returnedBodies = new ArrayList<>();
+
+    var _ =
+        topic
+            .sender
+            .client
+            .newConsumer("stock")
+            .topics(TOPIC)
+            .startAsync(
+                message -> {
+                  if (message.getBodyAsString().equals("paid")) {
+                    scenario.runForMs(8000);
+                  }
+                  returnedBodies.add(message.getBodyAsString());
+                });
+    scenario.runForMs(15_000);
+
+    assertThat(returnedBodies).as("order of returns").containsExactly("paid", "timer");
   }
 
   private void sealQueue() {

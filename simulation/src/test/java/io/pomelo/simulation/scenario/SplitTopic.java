@@ -13,6 +13,7 @@ import io.pomelo.client.ResetTarget;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
@@ -168,23 +169,25 @@ final class SplitTopic {
 
   /** Joins as a client of release 0.3 does, and sends no heartbeat, so the lease ends in 4.2 s. */
   void joinAsOutdatedMember(TopicMetadata subscribedTopic) {
-    CompletableFuture<Boolean> response = new CompletableFuture<>();
-    SingleRequest.sendRequest(
-        topic.sender.machine.getHost(),
-        new EventLoop(topic.sender.process.getProcess(), () -> {}),
-        scenario
-            .cluster
-            .getBrokerGroups()
-            .get(subscribedTopic.queueRanges().getFirst().groupId())
-            .findLeader()
-            .orElseThrow(),
+    callLeader(
+        subscribedTopic.queueRanges().getFirst().groupId(),
         FrameType.JOIN_GROUP,
         new JoinGroupRequest(
             NAME,
             /* memberId= */ 1,
             /* requiredMetadataVersion= */ 0,
             StartPosition.EARLIEST,
-            List.of(new TopicSubscription(subscribedTopic.topicId(), List.of()))),
+            List.of(new TopicSubscription(subscribedTopic.topicId(), List.of()))));
+  }
+
+  void callLeader(int groupId, FrameType type, Encodable body) {
+    CompletableFuture<Boolean> response = new CompletableFuture<>();
+    SingleRequest.sendRequest(
+        topic.sender.machine.getHost(),
+        new EventLoop(topic.sender.process.getProcess(), () -> {}),
+        scenario.cluster.getBrokerGroups().get(groupId).findLeader().orElseThrow(),
+        type,
+        body,
         _ -> response.complete(true),
         (errorCode, error) ->
             response.completeExceptionally(new PomeloException(errorCode, error.message())));
