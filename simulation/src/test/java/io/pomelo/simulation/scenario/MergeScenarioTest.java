@@ -6,7 +6,6 @@ import io.pomelo.client.AdminClient;
 import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
 import io.pomelo.client.TopicSettings;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.ResolvePullRequest.ConsumerKind;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -72,7 +71,6 @@ class MergeScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "upgrade-sealed-timer-overlaps-key", message = "order of returns")
   void timerOfASealedQueueWaitsForTheRunningCallOfItsKey() {
     ScriptedTopic topic = new ScriptedTopic(scenario, TOPIC, 1);
     topic.sendMessages(List.of(topic.buildMessage("timer").delay(Duration.ofSeconds(5)).build()));

@@ -59,6 +59,10 @@ public final class SourceSet implements ConsumerKeys {
   private final Set<Integer> leavingGroupIds = new HashSet<>();
 
   private final Map<String, TopicMetadata> layoutsByName = new HashMap<>();
+
+  /** Those of {@link #layoutsByName} that have sealed queues. */
+  private final Map<String, TopicMetadata> sealedLayoutsByName = new HashMap<>();
+
   private @Nullable TopicMetadata retryLayout;
 
   private long followedVersion;
@@ -122,16 +126,19 @@ public final class SourceSet implements ConsumerKeys {
         && followedMoveIds.equals(metadata.getAppliedMoveIds());
   }
 
-  /** The retry topic has copies of any topic's messages. */
+  /** A sealed queue still gains timers, and the retry topic has copies of any topic's messages. */
   @Override
   public @Nullable KeyFifo findRunningFifoOfKey(KeyFifo fifo) {
-    if (retryLayout == null
+    if ((sealedLayoutsByName.isEmpty() && retryLayout == null)
         || context.options().ordering() != Ordering.BY_KEY
         || fifo.getKey() == KeyHash.NO_KEY) {
       return null;
     }
     OwnedQueue queue = fifo.getQueue();
-
+    KeyFifo running = findRunningFifo(sealedLayoutsByName.get(queue.getTopicName()), fifo);
+    if (running != null) {
+      return running;
+    }
     if (queue.isRetryQueue()) {
       return findRunningFifo(layoutsByName.get(fifo.getFirstMessage().getTopic()), fifo);
     }
@@ -148,20 +155,30 @@ public final class SourceSet implements ConsumerKeys {
     if (topic == null) {
       return null;
     }
-    QueueRange range = topic.routeKey(fifo.getKey());
-    KeyFifo stopping =
-        context
+    for (QueueRange range : topic.sealedRanges()) {
+      KeyFifo running =
+          range.hashRange().contains(KeyHash.getRoutingHash(fifo.getKey()))
+              ? findRunningFifoInRange(range, fifo)
+              : null;
+      if (running != null) {
+        return running;
+      }
+    }
+    KeyFifo running = findRunningFifoInRange(topic.routeKey(fifo.getKey()), fifo);
+    return running != null
+        ? running
+        : context
             .stoppingAssignments()
             .findRunningFifo(topic.topicId(), HashRange.ALL, fifo.getKey());
+  }
+
+  private @Nullable KeyFifo findRunningFifoInRange(QueueRange range, KeyFifo fifo) {
     MessageSource source = sourcesByGroupId.get(range.groupId());
-    if (source == null) {
-      return stopping;
-    }
-    int queueId = range.getQueueId(fifo.getKey());
-    OwnedQueue queue = source.getQueues().findQueue(queueId);
+    OwnedQueue queue =
+        source == null ? null : source.getQueues().findQueue(range.getQueueId(fifo.getKey()));
     KeyFifo other =
         queue == null || queue.equals(fifo.getQueue()) ? null : queue.findFifo(fifo.getKey());
-    return other != null && other.getState() == KeyFifo.State.RUNNING ? other : stopping;
+    return other != null && other.getState() == KeyFifo.State.RUNNING ? other : null;
   }
 
   /** Stops the assignment {@code id} or an earlier one of its queue, and returns whether it ran. */
@@ -341,6 +358,9 @@ public final class SourceSet implements ConsumerKeys {
 
   private void distributeTopic(SubscribedTopic topic) {
     layoutsByName.put(topic.metadata().name(), topic.metadata());
+    sealedLayoutsByName.compute(
+        topic.metadata().name(),
+        (name, previous) -> topic.metadata().sealedRanges().isEmpty() ? null : topic.metadata());
     if (topic.isRetryTopic()) {
       retryLayout = topic.metadata();
     }
