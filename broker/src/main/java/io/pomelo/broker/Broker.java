@@ -328,7 +328,8 @@ public final class Broker implements StateMachine, RequestHandler {
 
   /** Returns what the leader tells the controller about sealed queues. */
   public GroupReport createReport() {
-    GroupReport report = migration.createReport().withMoves(moves.listReports());
+    GroupReport report =
+        migration.createReport().withMoves(moves.listReports(), transactions.describeCheckRelays());
     return queues.getGroupStatus() != GroupStatus.ACTIVE && archive.hasUndeletedObjects()
         ? report.withUndeletedObjects()
         : report;

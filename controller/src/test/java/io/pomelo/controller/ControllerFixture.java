@@ -12,6 +12,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.growth.CheckRelayReport;
 import io.pomelo.protocol.growth.GroupLoad;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.GrowthStatus;
@@ -265,7 +266,8 @@ final class ControllerFixture {
             groupFormatVersion,
             moves,
             givenUpQueueCount,
-            groupLayoutBytes));
+            groupLayoutBytes,
+            CheckRelayReport.EMPTY));
   }
 
   private static List<NodeMetadata> listNodes(int groupId) {

@@ -15,6 +15,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.RecordingConnection.Frame;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.growth.CheckRelayReport;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.SynchronizeGroupRequest;
 import io.pomelo.protocol.memory.MemoryUse;
@@ -147,7 +148,16 @@ class ControllerTest {
         new SynchronizeGroupRequest(
             new WatchMetadataRequest(CLUSTER_ID, 1, 1000),
             new GroupReport(
-                groupId, 1, List.of(), List.of(), 1L << 30, formatVersion, List.of(), 0, 0)));
+                groupId,
+                1,
+                List.of(),
+                List.of(),
+                1L << 30,
+                formatVersion,
+                List.of(),
+                0,
+                0,
+                CheckRelayReport.EMPTY)));
   }
 
   @Test
@@ -380,7 +390,8 @@ class ControllerTest {
               FormatVersion.V4,
               List.of(),
               0,
-              0);
+              0,
+              CheckRelayReport.EMPTY);
       controller.dispatchRequest(
           new RecordingConnection().newRequest(FrameType.SYNCHRONIZE_GROUP),
           ControllerFixture.encodeValue(

@@ -19,6 +19,7 @@ import io.pomelo.protocol.consumer.LockQueuesRequest;
 import io.pomelo.protocol.consumer.LockQueuesRequest.Successor;
 import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.growth.CheckRelayReport;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
@@ -209,7 +210,8 @@ public final class SealMigration implements BrokerComponent, MigrationRules {
         context.log().getFormatVersion(),
         List.of(),
         queues.getMoves().getGivenUpQueues().getCount(),
-        queues.computeLayoutBytes());
+        queues.computeLayoutBytes(),
+        CheckRelayReport.EMPTY);
   }
 
   @Override

@@ -64,6 +64,13 @@ public final class ImportedIds implements Encodable {
     return positionsById.getOrDefault(id, defaultPosition);
   }
 
+  /** Returns whether a record that {@code groupId} stored first is at a matching position. */
+  public boolean hasImportFrom(int groupId, LongPredicate positionFilter) {
+    return idsByPosition.entrySet().stream()
+        .anyMatch(
+            entry -> entry.getValue().groupId() == groupId && positionFilter.test(entry.getKey()));
+  }
+
   /** Forgets all but the newest of the records that are no longer held. */
   public void removeEndedIds(LongPredicate isHeld) {
     List<Long> endedPositions =

@@ -60,6 +60,12 @@ final class CheckSender {
   /** A relayed check that is lost is repeated like any other. */
   private static final long RELAY_TIMEOUT_MS = 1000;
 
+  /** Covers the restart of a producer of release 0.3.0. */
+  private static final long OLD_PRODUCER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Running members have granted credits to a new leader by then. */
+  private static final long FIRST_GRANT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private record Grant(int credits, long timeNanos, boolean readsOrigins) {}
 
   /** A producer group's due transactions, and its members that have credits, in a stable order. */
@@ -90,6 +96,7 @@ final class CheckSender {
   private LongHashSet closedSessionIds = new LongHashSet();
   private long nextSessionScanNanos;
   private long nextAlertNanos;
+  private long oldProducerDeadlineNanos;
   private int readsInFlight;
 
   CheckSender(
@@ -109,6 +116,7 @@ final class CheckSender {
     long nowNanos = clock.getMonotonicNanos();
     nextSessionScanNanos = nowNanos;
     nextAlertNanos = nowNanos;
+    oldProducerDeadlineNanos = nowNanos + FIRST_GRANT_TIMEOUT_NANOS;
     unscheduled = transactions.openCursor();
   }
 
@@ -135,10 +143,18 @@ final class CheckSender {
   }
 
   void setCredits(GrantCheckCreditsRequest grant, ClientConnection connection) {
+    if (!grant.readsOrigins()) {
+      oldProducerDeadlineNanos = clock.getMonotonicNanos() + OLD_PRODUCER_TIMEOUT_NANOS;
+    }
     setCredits(
         grant.producerGroup(),
         connection,
         new Grant(grant.credits(), clock.getMonotonicNanos(), grant.readsOrigins()));
+  }
+
+  /** Returns whether a member may depend on {@link #pushRelayedChecks}. */
+  boolean mayHaveOldProducer() {
+    return clock.getMonotonicNanos() - oldProducerDeadlineNanos < 0;
   }
 
   /**

@@ -23,6 +23,8 @@ import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.growth.CheckRelayReport;
+import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
 import io.pomelo.protocol.metrics.Metric;
@@ -78,6 +80,7 @@ public final class TransactionService implements BrokerComponent {
   private final MovedDecisions movedDecisions;
   private final SealedQueueHolds sealedQueueHolds;
   private final FifoMerger fifoMerger;
+  private final ImportedIds importedIds;
 
   // Leader state.
   private @Nullable CheckSender checker;
@@ -92,7 +95,7 @@ public final class TransactionService implements BrokerComponent {
       TimerService timers,
       AgeCorrection ageCorrection,
       OwnerSearches searches) {
-    ImportedIds importedIds = searches.getOwnership().getImportedIds();
+    importedIds = searches.getOwnership().getImportedIds();
     this.context = context;
     this.ageCorrection = ageCorrection;
     this.queues = queues;
@@ -280,6 +283,16 @@ public final class TransactionService implements BrokerComponent {
 
   public TransactionMoves getMoves() {
     return moves;
+  }
+
+  public CheckRelayReport describeCheckRelays() {
+    return new CheckRelayReport(
+        checker == null || checker.mayHaveOldProducer(),
+        queues.getMetadata().getGroups().stream()
+            .filter(group -> !group.isActive())
+            .map(GroupMetadata::groupId)
+            .filter(groupId -> importedIds.hasImportFrom(groupId, this::isOpen))
+            .toList());
   }
 
   public int getOpenCount() {

@@ -4,6 +4,7 @@ import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.GrowthWait;
+import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.move.MoveReport;
 import java.util.List;
@@ -85,6 +86,17 @@ final class GroupReports {
   int countGivenUpQueues(int groupId) {
     Entry entry = entriesByGroupId.get(groupId);
     return entry == null ? 0 : entry.report().givenUpQueueCount();
+  }
+
+  /** Returns whether the group may have to relay a check of another group among {@code groups}. */
+  boolean relaysChecks(int groupId, List<GroupMetadata> groups) {
+    return matchesEntry(groupId, entry -> entry.report().checkRelays().mayHaveOldProducer())
+        && groups.stream()
+            .anyMatch(
+                owner ->
+                    matchesEntry(
+                        owner.groupId(),
+                        entry -> entry.report().checkRelays().originGroupIds().contains(groupId)));
   }
 
   List<GrowthWait> listWaits(int groupId) {

@@ -218,6 +218,14 @@ public final class OperationDriver {
                   + queueCount
                   + " queues are copying their acknowledged messages"));
     }
+    if (reports.relaysChecks(groupId, catalog.getMetadata().getGroups())) {
+      waits.add(
+          new GrowthWait(
+              groupId,
+              Cause.OPEN_TRANSACTIONS,
+              "",
+              "transactions that have moved from the group are open, and a producer of release 0.3.0 can get their checks only from it"));
+    }
     waits.addAll(reports.listWaits(groupId));
     return waits;
   }
@@ -261,6 +269,7 @@ public final class OperationDriver {
     for (int groupId : listDrainingGroupIds()) {
       if (!isStepInFlight
           && isEmpty(groupId)
+          && !reports.relaysChecks(groupId, topology.groups())
           && listControllerNodeIds(groupId).isEmpty()
           && topology.groups().stream()
               .allMatch(

@@ -31,7 +31,8 @@ public record GroupReport(
     int formatVersion,
     List<MoveReport> moves,
     int givenUpQueueCount,
-    long layoutBytes)
+    long layoutBytes,
+    CheckRelayReport checkRelays)
     implements Encodable {
   public static final int MAX_FINISHED_RANGES = 4096;
   public static final int MAX_WAITS = 32;
@@ -47,10 +48,11 @@ public record GroupReport(
         FormatVersion.readOptional(source),
         source.isReadable() ? Wire.readList(source, MAX_MOVES, MoveReport::decode) : List.of(),
         source.isReadable() ? Wire.readVarInt(source) : 0,
-        source.isReadable() ? Wire.readVarLong(source) : 0);
+        source.isReadable() ? Wire.readVarLong(source) : 0,
+        source.isReadable() ? CheckRelayReport.decode(source) : CheckRelayReport.EMPTY);
   }
 
-  public GroupReport withMoves(List<MoveReport> newMoves) {
+  public GroupReport withMoves(List<MoveReport> newMoves, CheckRelayReport newCheckRelays) {
     return new GroupReport(
         groupId,
         inheritedVersion,
@@ -60,7 +62,8 @@ public record GroupReport(
         formatVersion,
         newMoves,
         givenUpQueueCount,
-        layoutBytes);
+        layoutBytes,
+        newCheckRelays);
   }
 
   /** Returns a report that delays the group's removal as a given-up queue does. */
@@ -74,7 +77,8 @@ public record GroupReport(
         formatVersion,
         moves,
         Math.max(1, givenUpQueueCount),
-        layoutBytes);
+        layoutBytes,
+        checkRelays);
   }
 
   @Override
@@ -85,5 +89,6 @@ public record GroupReport(
     Wire.writeList(target.writeLong(memoryBudgetBytes).writeByte(formatVersion), moves);
     Wire.writeVarInt(target, givenUpQueueCount);
     Wire.writeVarLong(target, layoutBytes);
+    checkRelays.encode(target);
   }
 }

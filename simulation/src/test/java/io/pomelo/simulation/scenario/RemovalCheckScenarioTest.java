@@ -3,7 +3,6 @@ package io.pomelo.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.Transaction;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
@@ -17,7 +16,6 @@ class RemovalCheckScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "upgrade-removal-ends-checks-of-old-producer", message = "removed groups")
   void removalWaitsForTheDecisionOrTheEndOfTheOldProducer(boolean commits) {
     Transaction transaction = split.prepareTransaction("created");
     split.callLeader(
