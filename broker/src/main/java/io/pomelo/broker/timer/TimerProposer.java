@@ -19,22 +19,29 @@ final class TimerProposer {
   /** An idle replica is polled this often. A longer pause does not make the next command larger. */
   private static final long MAX_CREDITED_MS = 10;
 
-  // The firing rate rises with the fourth power of the first timer's lateness: a burst leaves most
-  // of the replica thread to live traffic until the deadline nears.
+  // Within these bounds, the rate is the lowest that fires all due timers before the first one is
+  // TARGET_LATENESS_MS late. A higher one would only take the replica threads from live traffic.
   private static final long MIN_TIMERS_PER_MS = 1000;
   private static final long MAX_TIMERS_PER_MS = 3000;
-  private static final long MAX_RATE_LATENESS_MS = 3000;
+  private static final long TARGET_LATENESS_MS = 3000;
 
   // The window below sees only the leader's apply, but followers also deliver the timers. While
-  // they are this far behind, the rate starts from a lower minimum, or admission would delay sends.
+  // they are this far behind, the rate has a lower minimum, or admission would delay sends.
   private static final long MAX_FOLLOWER_DELAY_MS = 20;
   private static final long LAGGING_MIN_TIMERS_PER_MS = 250;
 
-  // The window of proposed, unapplied timers rises with the eighth power. At its minimum, firing
-  // slows down once commits take 12 ms; at its maximum, once they take 80 ms.
+  // The window of proposed, unapplied timers rises with the eighth power of the first timer's
+  // lateness. At its minimum, firing slows down once commits take 12 ms; at its maximum, once they
+  // take 80 ms.
   private static final long MIN_WINDOW_TIMERS = 12_000;
   private static final long MAX_WINDOW_TIMERS = 240_000;
   private static final int MIN_COMMANDS_PER_WINDOW = 8;
+
+  /**
+   * The window always allows the required rate if commits take this long. A burst that starts too
+   * slowly would end at a rate that followers cannot deliver.
+   */
+  private static final long TOLERATED_COMMIT_MS = 32;
 
   private static final long MAX_FIRE_TIME_AGE_MS = 30_000;
 
@@ -119,14 +126,13 @@ final class TimerProposer {
     }
     long latenessMs = majorityTimeMs - earliestDueMs.orElse(majorityTimeMs);
     caughtUpMs = Math.max(caughtUpMs, monotonicMs - latenessMs);
-    double urgency = StrictMath.pow(Math.min((double) latenessMs / MAX_RATE_LATENESS_MS, 1), 4);
+    long requiredTimersPerMs = computeRequiredTimersPerMs(majorityTimeMs, latenessMs);
+    long windowTimers = computeWindowTimers(requiredTimersPerMs, latenessMs);
     long minTimersPerMs =
         context.log().getFollowerBacklogDelayMs() > MAX_FOLLOWER_DELAY_MS
             ? LAGGING_MIN_TIMERS_PER_MS
             : MIN_TIMERS_PER_MS;
-    long timersPerMs = interpolateValue(minTimersPerMs, MAX_TIMERS_PER_MS, urgency);
-    long windowTimers = interpolateValue(MIN_WINDOW_TIMERS, MAX_WINDOW_TIMERS, urgency * urgency);
-    firingRate.setRate(1000 * timersPerMs);
+    firingRate.setRate(1000 * Math.max(minTimersPerMs, requiredTimersPerMs));
     int maxCount =
         (int)
             Math.min(firingRate.refillTokens(monotonicMs), windowTimers / MIN_COMMANDS_PER_WINDOW);
@@ -155,8 +161,24 @@ final class TimerProposer {
         || (needsTime && majorityTimeMs - store.getLatestFireMs() > MAX_FIRE_TIME_AGE_MS);
   }
 
-  private static long interpolateValue(long minimum, long maximum, double fraction) {
-    return minimum + (long) ((double) (maximum - minimum) * fraction);
+  private long computeRequiredTimersPerMs(long majorityTimeMs, long latenessMs) {
+    if (latenessMs >= TARGET_LATENESS_MS) {
+      return MAX_TIMERS_PER_MS;
+    }
+    long dueCount = 0;
+    for (long second = (majorityTimeMs - latenessMs) / 1000;
+        second <= majorityTimeMs / 1000;
+        second++) {
+      dueCount += store.countTimersInSecond(1000 * second);
+    }
+    return Math.min(dueCount / (TARGET_LATENESS_MS - latenessMs), MAX_TIMERS_PER_MS);
+  }
+
+  private static long computeWindowTimers(long requiredTimersPerMs, long latenessMs) {
+    double urgency = StrictMath.pow(Math.min((double) latenessMs / TARGET_LATENESS_MS, 1), 8);
+    return Math.max(
+        requiredTimersPerMs * TOLERATED_COMMIT_MS,
+        MIN_WINDOW_TIMERS + (long) ((double) (MAX_WINDOW_TIMERS - MIN_WINDOW_TIMERS) * urgency));
   }
 
   private void proposeSplit(long monotonicMs, long majorityTimeMs) {

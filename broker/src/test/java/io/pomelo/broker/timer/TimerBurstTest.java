@@ -1,6 +1,7 @@
 package io.pomelo.broker.timer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.pomelo.broker.TestMessage;
 import java.util.stream.LongStream;
@@ -44,7 +45,7 @@ final class TimerBurstTest {
 
   @Test
   void longBurstThatIsBarelyLateDoesNotDelaySends() {
-    // Firing starts from 250,000 a second beside these followers, so it is behind for over 4 s.
+    // Firing has 250,000 a second beside these followers, so it is behind for over 4 s.
     sendTimers(1_200_000, BURST_DELAY_MS, 4000);
     timers.node.log.setFollowerBacklogDelayMs(FOLLOWER_DELAY_MS);
     timers.node.advanceMs(BURST_DELAY_MS + 4000);
@@ -53,15 +54,40 @@ final class TimerBurstTest {
     assertThat(timers.node.getBroker().getTimers().getFiringLagMs()).isBetween(400L, 1000L);
   }
 
-  @Test
-  void laggingFollowersSlowABurstButNotBeyondItsDeadline() {
-    sendTimers(3_000_000, BURST_DELAY_MS, 1);
+  @ParameterizedTest
+  @CsvSource({"500000, 250000", "1500000, 500000", "3600000, 1200000"})
+  void burstBesideLaggingFollowersFiresEvenlyAndWithinThreeSeconds(int count, long ratePerSecond) {
+    sendTimers(count, BURST_DELAY_MS, 1);
     timers.node.log.setFollowerBacklogDelayMs(FOLLOWER_DELAY_MS);
 
     timers.node.advanceMs(BURST_DELAY_MS + 1000);
-    assertThat(timers.countVisibleMessages()).isBetween(240_000L, 300_000L);
-    timers.node.advanceMs(MAX_LATENESS_MS - 2000);
-    assertThat(timers.countVisibleMessages()).isEqualTo(3_000_000);
+    assertThat(timers.countVisibleMessages()).isCloseTo(ratePerSecond, withinPercentage(5));
+    timers.node.advanceMs(2000 + 2 * POLL_INTERVAL_MS);
+    assertThat(timers.countVisibleMessages()).isEqualTo(count);
+  }
+
+  @Test
+  void burstThatWillEndInTimeDoesNotSpeedUp() {
+    sendTimers(2_500_000, BURST_DELAY_MS, 1);
+
+    timers.node.advanceMs(BURST_DELAY_MS + 2400);
+    assertThat(timers.countVisibleMessages()).isCloseTo(2_400_000L, withinPercentage(2));
+  }
+
+  @Test
+  void burstStartsAtItsRequiredRateWhenCommitsTake30Ms() {
+    sendTimers(1_800_000, BURST_DELAY_MS, 1);
+    timers.node.advanceMs(BURST_DELAY_MS);
+
+    for (int elapsedMs = 1; elapsedMs <= 990; elapsedMs++) {
+      timers.node.clock.advanceMs(1);
+      timers.node.getBroker().poll();
+      if (elapsedMs % 30 == 0) {
+        timers.node.runUntilIdle();
+      }
+    }
+
+    assertThat(timers.countVisibleMessages()).isGreaterThan(560_000);
   }
 
   @Test
