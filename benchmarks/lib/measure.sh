@@ -123,6 +123,11 @@ measure_disk_rate() {
   local run_s=$(($(read_field "$result" warm_up_s) + $(read_field "$result" duration_s))) disk_mib
   disk_mib=$(cut -d, -f7 "$result.csv" | sort -n | tail -n 1)
   echo "$1: $(DATA_DIRECTORY=$DATA_DIRECTORY "$benchmark_directory/disk-rate" "$run_s" "$disk_mib")"
+  local mib_per_s
+  mib_per_s=$(sed -n '1s,.*disk writes \([1-9][0-9]*\) MiB/s.*,\1,p' "$result.summary")
+  if [ -n "$mib_per_s" ]; then
+    echo "$1: $(DATA_DIRECTORY=$DATA_DIRECTORY "$benchmark_directory/disk-latency" "$run_s" "$mib_per_s" "$disk_mib")"
+  fi
 }
 
 end_measurement() {

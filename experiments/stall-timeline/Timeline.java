@@ -3,9 +3,12 @@ import java.util.*;
 import java.util.stream.Collectors;
 import jdk.jfr.consumer.*;
 
-/** Summarizes one node's flight recording. See README.md. */
+/** Summarizes the nodes' flight recordings. See README.md. */
 public class Timeline {
   record Event(double startMs, double durationMs, String thread, String name, List<String> frames) {}
+
+  /** The index, from the bottom of a stack, of the frame that names a command or a component's step. */
+  static final int COMPONENT_DEPTH = 8;
 
   static final List<Event> samples = new ArrayList<>();
   static final List<Event> operations = new ArrayList<>();
@@ -71,7 +74,7 @@ public class Timeline {
   static void printFiles(double seconds) {
     operations.stream().collect(Collectors.groupingBy(Event::name, TreeMap::new, Collectors.toList())).forEach((name, events) -> {
       double[] durations = events.stream().mapToDouble(Event::durationMs).sorted().toArray();
-      System.out.printf("%-50s %7.1f/s p50 %.2f p99 %.1f max %.1f ms%n", name, events.size() / seconds,
+      System.out.printf("%-50s %7.1f/s %5.1f ms/s p50 %.2f p99 %.1f max %.1f ms%n", name, events.size() / seconds, Arrays.stream(durations).sum() / seconds,
           durations[durations.length / 2], durations[durations.length * 99 / 100], durations[durations.length - 1]);
     });
   }
@@ -96,14 +99,14 @@ public class Timeline {
         while (depth < Math.min(shared.size(), frames.size()) && shared.get(depth).equals(frames.get(depth))) {
           depth++;
         }
-        if (depth < 9) {
+        if (depth <= COMPONENT_DEPTH) {
           break;
         }
         shared = shared.subList(0, depth);
       }
       if (end - first >= 4) {
         found.add(new Event(events.get(first).startMs(), events.get(end - 1).startMs() - events.get(first).startMs(), threadName,
-            shared.get(Math.min(shared.size() - 1, 8)) + ">" + shared.getLast(), shared));
+            shared.get(Math.min(shared.size() - 1, COMPONENT_DEPTH)) + ">" + shared.getLast(), shared));
       }
     }
     return found;
