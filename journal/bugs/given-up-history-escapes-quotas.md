@@ -1,6 +1,8 @@
-# History that a source keeps for a move counts toward no quota (open)
+# History that a source kept for a move counted toward no quota
 
 - **Found by:** an independent model that tested limits.
 - **Symptom:** A group handed half of its keys to a new group, which went down before it had copied their history. One topic's timers then filled the source to 90%, and all topics got `DISK_FULL`.
-- **Cause:** Given-up and hidden queues cannot expire, but the automatic quotas omit them.
-- **Test:** Two tests of `MoveSpaceTest` are expected to fail.
+- **Cause:** Given-up and hidden queues cannot expire, but the automatic quotas omitted them.
+- **Fix:** `MoveSizeMeter` measures them once the disk is 40% full, and `QuotaPolicy` counts them like pending messages, so they delete no backlog by themselves. The first 10% of the capacity do not lower the backlogs' quotas: otherwise a source that has given up all its 70% of history would refuse every small backlog.
+- **Tests:** `MoveSpaceTest`, for timers and for a backlog, whose sends resume after the copy.
+- **Cost:** Until the history is copied, a topic with a large backlog can be refused in the source earlier than before. The measurement reads the queues' indexes after each change, for at most a ninth of the time.

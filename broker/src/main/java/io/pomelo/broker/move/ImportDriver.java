@@ -3,6 +3,7 @@ package io.pomelo.broker.move;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
+import io.pomelo.broker.move.BacklogCopyLimit.Action;
 import io.pomelo.broker.shard.MovingShard;
 import io.pomelo.broker.transaction.TransactionMoves;
 import io.pomelo.protocol.Encodable;
@@ -50,6 +51,11 @@ final class ImportDriver {
 
   private static final long RECLAIM_INTERVAL_MS = 2000;
 
+  /** Is beyond the end of every queue, so the source reads no message from it. */
+  private static final long PROBE_OFFSET = 1L << 62;
+
+  private static final String STANDBY_LAG_CAUSE = "the standby region of the target lags";
+
   /** Stands for a record's size in the estimate of the remaining bytes. */
   private static final int TYPICAL_RECORD_BYTES = 1024;
 
@@ -63,9 +69,11 @@ final class ImportDriver {
   private final ShardImport state;
   private final ImportThrottle throttle;
   private final HandoverPacer pacer;
+  private final BacklogCopyLimit copyLimit = new BacklogCopyLimit();
   private final int queueCount;
   private final long moveId;
   private final int sourceGroupId;
+  private Action lastAction = Action.COPY;
   private boolean isBusy;
   private boolean isClosed;
   private boolean mayFreeze;
@@ -115,24 +123,36 @@ final class ImportDriver {
     }
     if (state.isReady()) {
       requestHandover();
-    } else if (mayFreeze && context.broker().log().getStandbyLagMs() > MAX_STANDBY_LAG_MS) {
+    } else if (mayFreeze && isStandbyLagging()) {
       mayFreeze = false;
-      waitFor("the standby region of the target lags", WAIT_INTERVAL_MS);
+      waitFor(STANDBY_LAG_CAUSE, WAIT_INTERVAL_MS);
     } else if (move.isCopying()) {
       String obstacle = findObstacle();
-      if (obstacle == null) {
-        requestPage(move, /* isReclaiming= */ false);
-      } else {
+      if (obstacle != null) {
         waitFor(obstacle, WAIT_INTERVAL_MS);
-        if (throttle.findShortage() != null
-            && context.getMonotonicMs() >= nextReclaimMs
-            && !state.getCursor().isFrozen()
-            && move.shard().queues().stream().anyMatch(queue -> hasCopies(queue.targetQueueId()))) {
-          nextReclaimMs = context.getMonotonicMs() + RECLAIM_INTERVAL_MS;
-          requestPage(move, /* isReclaiming= */ true);
-        }
+      }
+      if (state.getCursor().isFrozen()) {
+        copyLimit.endPause();
+      }
+      Action action = copyLimit.getNextAction();
+      if ((obstacle == null ? action == Action.PROBE : throttle.findShortage() != null)
+          && isReclaimDue(move)) {
+        nextReclaimMs = context.getMonotonicMs() + RECLAIM_INTERVAL_MS;
+        requestPage(move, action == Action.RESTART ? action : Action.RECLAIM);
+      } else if (obstacle == null) {
+        requestPage(move, action);
       }
     }
+  }
+
+  private boolean isReclaimDue(PendingMove move) {
+    return context.getMonotonicMs() >= nextReclaimMs
+        && !state.getCursor().isFrozen()
+        && move.shard().queues().stream().anyMatch(queue -> hasCopies(queue.targetQueueId()));
+  }
+
+  private boolean isStandbyLagging() {
+    return context.broker().log().getStandbyLagMs() > MAX_STANDBY_LAG_MS;
   }
 
   /** After a failover, the source's standby may have the handover, so this one needs the state. */
@@ -181,22 +201,26 @@ final class ImportDriver {
             .anyMatch(IndexPart.Imported.class::isInstance);
   }
 
-  private long getNextOffset(int queueId, boolean isReclaiming) {
-    return (isReclaiming ? hasCopies(queueId) : state.isQueueStarted(queueId))
-        ? context.queues().getIndexStore().getEndOffset(queueId)
-        : ReadShardRequest.NOT_STARTED;
+  private long getNextOffset(int queueId, Action action) {
+    if (!(action == Action.RECLAIM ? hasCopies(queueId) : state.isQueueStarted(queueId))) {
+      return ReadShardRequest.NOT_STARTED;
+    }
+    return switch (action) {
+      case COPY, RECLAIM, RESUME -> context.queues().getIndexStore().getEndOffset(queueId);
+      case PROBE -> PROBE_OFFSET;
+      // All offsets below it count as acknowledged.
+      case RESTART -> 0;
+    };
   }
 
-  /**
-   * With {@code isReclaiming}, the page only empties the queues whose copies are no backlog any
-   * more.
-   */
-  private void requestPage(PendingMove move, boolean isReclaiming) {
+  private void requestPage(PendingMove move, Action action) {
+    lastAction = action;
+    boolean isReclaiming = action != Action.COPY && action != Action.PROBE;
     BrokerContext broker = context.broker();
     List<Long> nextOffsets =
         move.shard().queues().stream()
             .map(MovingShard.Queue::targetQueueId)
-            .map(queueId -> getNextOffset(queueId, isReclaiming))
+            .map(queueId -> getNextOffset(queueId, action))
             .toList();
     long maxStagedCount =
         context.transactions().countStagedRecords(moveId)
@@ -208,7 +232,7 @@ final class ImportDriver {
             move.layoutHash(),
             state.getCursor(),
             nextOffsets,
-            mayFreeze && !isReclaiming && majorityTimeMs != Long.MIN_VALUE,
+            mayFreeze && action == Action.COPY && majorityTimeMs != Long.MIN_VALUE,
             Math.max(state.getMinHorizonMs(), majorityTimeMs + HORIZON_LEAD_MS),
             isReclaiming
                 ? 0
@@ -224,13 +248,18 @@ final class ImportDriver {
         FrameType.READ_SHARD,
         read,
         MIN_READ_TIMEOUT_MS << Math.min(timeoutCount, MAX_TIMEOUT_DOUBLINGS),
-        this::proposePage);
+        body -> proposePage(body, action));
   }
 
-  private void proposePage(ByteBuf body) {
+  private void proposePage(ByteBuf body, Action action) {
     ByteBuf items = body.duplicate();
     ShardPage page =
         Wire.decodeUntrusted(items, FrameType.READ_SHARD.name(), ImportDriver::decodePage);
+    if (action == Action.PROBE && page.cursor().isFrozen()) {
+      // A delayed request has frozen the shard. This page could complete it without its backlog.
+      copyLimit.endPause();
+      return;
+    }
     if (page.cursor().isFrozen()
         && !state
             .getCursor()
@@ -291,20 +320,51 @@ final class ImportDriver {
   }
 
   private void finishPage(ShardPage page) {
-    remainingCount = page.remainingCount();
+    if (lastAction != Action.PROBE) {
+      remainingCount = page.remainingCount();
+    }
     if (!page.cursor().isFrozen()) {
       pacer.endHandover(moveId, 0, context.getMonotonicMs());
     }
-    boolean isFreezable = page.status() == ShardPage.Status.FREEZABLE;
+    String blocker = findBlocker(page);
+    updateCopyLimit(page, blocker != null);
+    boolean isFreezable =
+        page.status() == ShardPage.Status.FREEZABLE && blocker == null && lastAction == Action.COPY;
     mayFreeze = isFreezable && pacer.tryBeginHandover(moveId, context.getMonotonicMs());
     if (isFreezable && !mayFreeze) {
       waitFor("the target is taking another shard over", WAIT_INTERVAL_MS);
-    } else if (page.status() == ShardPage.Status.WAITING) {
-      waitFor(page.waitCause(), WAIT_INTERVAL_MS);
+    } else if (blocker != null) {
+      waitFor(blocker, WAIT_INTERVAL_MS);
     } else if (page.status() == ShardPage.Status.PARTIAL && !page.cursor().isFrozen()) {
-      waitFor(Objects.requireNonNullElse(throttle.findShortage(), ""), throttle.computePauseMs());
+      String cause = copyLimit.getNextAction() == Action.PROBE ? waitCause : "";
+      waitFor(
+          Objects.requireNonNullElse(throttle.findShortage(), cause), throttle.computePauseMs());
     }
     context.broker().requestPoll();
+  }
+
+  /** Returns why the shard cannot freeze although {@code page} has ended its copy, or null. */
+  private @Nullable String findBlocker(ShardPage page) {
+    if (page.status() == ShardPage.Status.WAITING) {
+      return page.waitCause();
+    }
+    return page.status() == ShardPage.Status.FREEZABLE && isStandbyLagging()
+        ? STANDBY_LAG_CAUSE
+        : null;
+  }
+
+  private void updateCopyLimit(ShardPage page, boolean isBlocked) {
+    boolean isAtEnd = page.status() != ShardPage.Status.PARTIAL;
+    if (lastAction == Action.COPY && isAtEnd) {
+      copyLimit.recordCatchUp(
+          state.getCopiedBytes(), throttle.diskUsage().getGroupCapacityBytes(), isBlocked);
+    } else if (lastAction == Action.PROBE && isAtEnd && !isBlocked) {
+      copyLimit.requestResumption();
+    } else if (lastAction == Action.RESUME) {
+      copyLimit.endPause();
+    } else if (lastAction == Action.RESTART) {
+      copyLimit.recordRestart(state.getCopiedBytes());
+    }
   }
 
   private void requestDecision(long freezeId, boolean isHandover) {

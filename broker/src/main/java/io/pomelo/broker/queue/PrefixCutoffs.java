@@ -16,13 +16,21 @@ import org.jspecify.annotations.Nullable;
 public final class PrefixCutoffs {
   private static final int MAX_ACTIVE_SEARCHES = 4;
 
+  /** The topic setting whose age a cutoff has. */
+  public enum Limit {
+    RETENTION,
+    MIN_RETENTION
+  }
+
+  private record Key(int queueId, Limit limit) {}
+
   /** The messages of {@code prefix} below {@code position} became visible before {@code timeMs}. */
   private record Cutoff(PrefixScale prefix, long timeMs, long position) {}
 
   private final QueueIndexStore indexStore;
   private final TimeSearch timeSearch;
-  private final Map<Integer, Cutoff> cutoffsByQueueId = new HashMap<>();
-  private final SequencedMap<Integer, Long> requestedTimesByQueueId = new LinkedHashMap<>();
+  private final Map<Key, Cutoff> cutoffs = new HashMap<>();
+  private final SequencedMap<Key, Long> requestedTimes = new LinkedHashMap<>();
   private int activeSearchCount;
 
   PrefixCutoffs(QueueIndexStore indexStore, TimeSearch timeSearch) {
@@ -33,51 +41,61 @@ public final class PrefixCutoffs {
   /**
    * Returns a visible position below which all messages of the queue's prefix became visible before
    * {@code timeMs}, or 0. A later call returns a more exact one.
+   *
+   * @param isUnknownPrefixOld whether to return the prefix's end until its first search has ended
    */
-  public long findCutoff(int queueId, long timeMs) {
+  public long findCutoff(int queueId, Limit limit, long timeMs, boolean isUnknownPrefixOld) {
     PrefixScale prefix = findRetainedPrefix(queueId);
     if (prefix == null) {
       return 0;
     }
-    requestedTimesByQueueId.put(queueId, timeMs);
-    Cutoff cutoff = cutoffsByQueueId.get(queueId);
-    return cutoff != null && cutoff.prefix().equals(prefix) && cutoff.timeMs() <= timeMs
-        ? cutoff.position()
-        : 0;
+    Key key = new Key(queueId, limit);
+    requestedTimes.put(key, timeMs);
+    Cutoff cutoff = cutoffs.get(key);
+    if (cutoff == null || !cutoff.prefix().equals(prefix)) {
+      return isUnknownPrefixOld ? prefix.getEndPosition() : 0;
+    }
+    return cutoff.timeMs() <= timeMs ? cutoff.position() : 0;
   }
 
   void poll() {
     for (int count = 0;
         count < MAX_ACTIVE_SEARCHES
             && activeSearchCount < MAX_ACTIVE_SEARCHES
-            && !requestedTimesByQueueId.isEmpty();
+            && !requestedTimes.isEmpty();
         count++) {
-      Map.Entry<Integer, Long> request = requestedTimesByQueueId.pollFirstEntry();
+      Map.Entry<Key, Long> request = requestedTimes.pollFirstEntry();
       startSearch(request.getKey(), request.getValue());
     }
   }
 
   void removeObsoleteCutoffs() {
-    cutoffsByQueueId.keySet().removeIf(queueId -> findRetainedPrefix(queueId) == null);
+    cutoffs.keySet().removeIf(key -> findRetainedPrefix(key.queueId()) == null);
   }
 
-  private void startSearch(int queueId, long timeMs) {
-    PrefixScale prefix = findRetainedPrefix(queueId);
+  private void startSearch(Key key, long timeMs) {
+    PrefixScale prefix = findRetainedPrefix(key.queueId());
     if (prefix == null) {
       return;
     }
     activeSearchCount++;
     timeSearch.findPrefixOffset(
-        queueId,
+        key.queueId(),
         timeMs,
         offset -> {
           activeSearchCount--;
           long position =
               offset >= prefix.endOffset() ? prefix.getEndPosition() : prefix.toPosition(offset);
-          cutoffsByQueueId.put(queueId, new Cutoff(prefix, timeMs, position));
+          cutoffs.put(key, new Cutoff(prefix, timeMs, position));
         },
-        // The messages stay until a later search succeeds.
-        _ -> activeSearchCount--);
+        _ -> {
+          activeSearchCount--;
+          // The messages stay until a later search succeeds.
+          cutoffs.merge(
+              key,
+              new Cutoff(prefix, timeMs, 0),
+              (previous, empty) -> previous.prefix().equals(prefix) ? previous : empty);
+        });
   }
 
   private @Nullable PrefixScale findRetainedPrefix(int queueId) {

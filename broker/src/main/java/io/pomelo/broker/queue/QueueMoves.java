@@ -42,6 +42,17 @@ import org.jspecify.annotations.Nullable;
  * apply.
  */
 public final class QueueMoves {
+  /**
+   * Local counters of the changes to what {@link #scanUnexpirableMessages} visits.
+   *
+   * @param activationCount the hidden or given-up queues that have become visible
+   * @param handoverCount the queues that were given up
+   * @param updateCount the changes to the messages of such queues
+   * @param queueCount the present count of such queues, which reveals deletions
+   */
+  public record Counters(
+      long activationCount, long handoverCount, long updateCount, int queueCount) {}
+
   private final BrokerContext context;
   private final QueueTable queues;
   private final QueueIndexStore indexStore;
@@ -52,6 +63,10 @@ public final class QueueMoves {
 
   /** Empty outside of {@link #resumeHistories}. */
   private final Map<Integer, RetainedHistory> resumedHistoriesByQueueId = new HashMap<>();
+
+  private long activationCount;
+  private long handoverCount;
+  private long updateCount;
 
   QueueMoves(
       BrokerContext context, Checkpoint checkpoint, QueueTable queues, QueueIndexStore indexStore) {
@@ -106,6 +121,11 @@ public final class QueueMoves {
     return hiddenQueues.getCount() > 0 || givenUpQueues.getCount() > 0;
   }
 
+  public Counters getCounters() {
+    return new Counters(
+        activationCount, handoverCount, updateCount, getHiddenCount() + givenUpQueues.getCount());
+  }
+
   /** Returns a scan of the hidden and the given-up messages, which this group cannot expire. */
   public ReferenceScan scanUnexpirableMessages() {
     return new QueueListScan(
@@ -123,6 +143,7 @@ public final class QueueMoves {
   public void resetHiddenQueue(int queueId, long historyStartOffset, long startOffset) {
     HiddenQueue queue = Objects.requireNonNull(hiddenQueues.findQueue(queueId));
     hiddenQueues.putQueue(queue.withLowestRecord(Long.MAX_VALUE));
+    updateCount++;
     indexStore.getEditor().beginImport(queueId, queue.source(), historyStartOffset, startOffset);
     queues.accountLayouts();
   }
@@ -160,6 +181,7 @@ public final class QueueMoves {
    */
   public void releaseHistory(HistoryId id, long offset, long visiblePosition) {
     givenUpQueues.releaseHistory(id, offset, visiblePosition);
+    updateCount++;
   }
 
   /** Frees the log that only released history has retained. */
@@ -297,6 +319,7 @@ public final class QueueMoves {
       return false;
     }
     queues.getInstaller().adoptLayout(queueId);
+    activationCount++;
     return true;
   }
 
@@ -307,6 +330,7 @@ public final class QueueMoves {
       IndexEditor.QueueState state,
       QueueMerges.NamedQueues namedQueues) {
     long keyHash = queue.hashRange().start() << Integer.SIZE;
+    handoverCount++;
     givenUpQueues.addQueue(
         new HistoryId(topic.topicId(), queue.index(), queue.queueId()),
         /* isAncestor= */ false,
@@ -327,6 +351,7 @@ public final class QueueMoves {
       IndexEditor.QueueState state,
       QueueMerges.NamedQueues namedQueues) {
     Set<Integer> ownerIds = new HashSet<>(Set.of(context.groupId()));
+    handoverCount++;
     for (QueueMetadata child : topic.listOpenQueues(parent.hashRange())) {
       if (child.index() != parent.index() && ownerIds.add(child.groupId())) {
         givenUpQueues.addQueue(
@@ -370,6 +395,7 @@ public final class QueueMoves {
 
   private void lowerHiddenPosition(int queueId, long recordPosition) {
     HiddenQueue hidden = hiddenQueues.findQueue(queueId);
+    updateCount += hidden == null ? 0 : 1;
     if (hidden != null && recordPosition < hidden.lowestRecordPosition()) {
       hiddenQueues.putQueue(hidden.withLowestRecord(recordPosition));
     }
@@ -392,6 +418,7 @@ public final class QueueMoves {
             queueId, source, context.dispatcher().getCommandPosition(), Long.MAX_VALUE));
     queues.getSeals().releaseRow(QueueIds.getRow(queueId));
     indexStore.getEditor().beginImport(queueId, source, 0, 0);
+    updateCount++;
   }
 
   private void removeHiddenQueue(int queueId) {

@@ -205,12 +205,17 @@ final class MoveCluster implements AutoCloseable {
 
   /** Acknowledges all messages of a topic whose queues are in one group. */
   void acknowledgeMessages(String name) {
+    acknowledgeMessages(name, 0);
+  }
+
+  /** Like the other overload, but for the last {@code lagCount} messages of each queue. */
+  void acknowledgeMessages(String name, int lagCount) {
     TopicMetadata topic = getPublishedTopic(name);
     BrokerFixture group = groups.get(topic.listQueues().getFirst().groupId());
     TestMember member = TestMember.joinGroup(group, "billing", 1, topic);
     for (int queueId : member.getQueueIds()) {
-      member.commitProgress(
-          queueId, group.getBroker().getQueues().getIndexStore().getEndOffset(queueId));
+      long endOffset = group.getBroker().getQueues().getIndexStore().getEndOffset(queueId);
+      member.commitProgress(queueId, Math.max(0, endOffset - lagCount));
     }
     member.leaveGroup();
   }

@@ -2,18 +2,27 @@ package io.pomelo.broker.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.move.ReadShardRequest;
 import io.pomelo.protocol.record.GlobalRecordId;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.storage.index.IndexPart;
+import io.pomelo.storage.index.QueueIndexStore;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a move stores counts toward the quotas, and only for as long as it is needed. */
 class MoveSpaceTest {
@@ -36,7 +45,6 @@ class MoveSpaceTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "waiting-move-erases-target-history", message = "history of the target")
   void waitingMoveKeepsTheHistoryOfItsTarget() {
     createTopic(AUDIT, 1);
     sendHistory(AUDIT, 15);
@@ -49,14 +57,89 @@ class MoveSpaceTest {
     assertThat(cluster.readDeliveries(cluster.getPublishedTopic(AUDIT)).size())
         .as("history of the target")
         .isEqualTo(150);
+    assertThat(cluster.groups.get(1).log.getEndPosition())
+        .as("log of the target")
+        .isLessThan(BUDGET_BYTES / 4);
     client.sendMessage("a", "last");
     client.decideTransaction(transactionId, /* commit= */ false);
     cluster.awaitMoves();
     assertThat(cluster.readBodies().getLast()).isEqualTo("last");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pausedCopyMovesEveryMessage(boolean restartsTarget) {
+    GlobalRecordId transactionId = beginWaitingMove();
+    sendHistory(ORDERS, 10);
+    sendBacklog(10);
+    if (restartsTarget) {
+      cluster.restartGroup(1, /* losesUnappliedCommands= */ true);
+    }
+    sendBacklog(10);
+
+    client.decideTransaction(transactionId, /* commit= */ false);
+
+    assertAllOrdersMove(300);
+  }
+
   @Test
-  @ExpectedFailure(bug = "given-up-history-escapes-quotas", message = "DISK_FULL")
+  void probeThatFindsTheShardFrozenCompletesNoImport() {
+    GlobalRecordId transactionId = beginWaitingMove();
+    sendBacklog(10);
+    int callCount = listReads().size();
+    cluster.runUntil("the next probe", () -> listReads().size() > callCount + 1);
+    cluster.runForMs(10);
+    client.decideTransaction(transactionId, /* commit= */ false);
+
+    // As if an earlier leader of the target had sent it.
+    ReadShardRequest probe = listReads().getLast();
+    ByteBuf body = Unpooled.buffer();
+    new ReadShardRequest(
+            probe.moveId(),
+            probe.layoutHash(),
+            probe.cursor(),
+            probe.nextOffsets(),
+            /* mayFreeze= */ true,
+            probe.minHorizonMs(),
+            probe.maxBytes(),
+            probe.maxHeldCount(),
+            probe.acceptsSharedPages())
+        .encode(body);
+    cluster.repeatCall(
+        new MoveCluster.Call(1, 0, FrameType.READ_SHARD, body, NodeRequestSender.IGNORE_OUTCOME));
+
+    assertAllOrdersMove(100);
+  }
+
+  @Test
+  void copyRestartsIfItsFreezesKeepFailing() {
+    cluster.isResponseLost =
+        call -> call.type() == FrameType.READ_SHARD && decodeRead(call).mayFreeze();
+    cluster.beginMove(0, 1);
+    QueueIndexStore targetIndex = cluster.getBroker(1).getQueues().getIndexStore();
+
+    // The consumer stays 100 messages behind, so no pause finds all copies acknowledged.
+    long maxCopyCount = 0;
+    for (int percent = 1; percent <= 60; percent++) {
+      sendBacklog(1);
+      cluster.acknowledgeMessages(ORDERS, /* lagCount= */ 100);
+      cluster.runForMs(300);
+      cluster.groups.forEach(BrokerFixture::publishCheckpoint);
+      maxCopyCount =
+          Math.max(
+              maxCopyCount,
+              targetIndex.getLayout(0).parts().stream()
+                  .filter(IndexPart.Imported.class::isInstance)
+                  .mapToLong(part -> part.endOffset() - part.startOffset())
+                  .sum());
+    }
+
+    assertThat(maxCopyCount).isBetween(100L, 300L);
+    cluster.isResponseLost = _ -> false;
+    assertAllOrdersMove(600);
+  }
+
+  @Test
   void givenUpHistoryLowersTheLimitOfPendingMessages() {
     int shardId = createShard();
     createTopic(REMINDERS, shardId);
@@ -70,7 +153,6 @@ class MoveSpaceTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "given-up-history-escapes-quotas", message = "DISK_FULL")
   void givenUpHistoryLowersTheBacklogQuotaUntilItIsCopied() {
     createTopic(AUDIT, createShard());
     giveUpHistory(45);
@@ -84,7 +166,6 @@ class MoveSpaceTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "moved-history-refuses-sends", message = "BACKLOG_QUOTA_EXCEEDED")
   void movedHistoryThatIsOlderThanTheMinRetentionRefusesNoSend() {
     sendHistory(ORDERS, 60);
     cluster.advanceClocksMs(120_000);
@@ -97,6 +178,65 @@ class MoveSpaceTest {
     cluster.restartGroup(1, /* losesUnappliedCommands= */ false);
     sendHistory(ORDERS, 20);
     assertThat(cluster.readBodies().size()).isBetween(500, 800);
+  }
+
+  @Test
+  void minRetentionKeepsTheYoungPartOfMovedHistory() {
+    sendHistory(ORDERS, 10);
+    cluster.advanceClocksMs(120_000);
+    cluster.runForMs(100);
+    sendHistory(ORDERS, 5);
+    cluster.moveShard(0, 1);
+
+    cluster.alterTopic(
+        TopicConfig.DEFAULT.withMinRetentionMs(100_000).withRetentionBytes(BUDGET_BYTES / 32));
+    cluster.runForMs(7000);
+    client.sendMessage("a", "last");
+    cluster.runForMs(12_000);
+
+    assertThat(cluster.readBodies().size()).isEqualTo(51);
+  }
+
+  @Test
+  void movedHistoryThatIsYoungerThanTheMinRetentionTakesTheQuota() {
+    cluster.alterTopic(TopicConfig.DEFAULT.withMinRetentionMs(100_000));
+    sendHistory(ORDERS, 40);
+    cluster.moveShard(0, 1);
+    cluster.runForMs(3000);
+
+    assertThat(sendUntilRefused(ORDERS, MessageRecord.NOT_DELAYED))
+        .isEqualTo(ErrorCode.BACKLOG_QUOTA_EXCEEDED);
+
+    assertThat(cluster.readBodies().size()).isBetween(450, 520);
+  }
+
+  private void assertAllOrdersMove(int messageCount) {
+    cluster.awaitMoves();
+    assertThat(cluster.getOwnerId("a")).isEqualTo(1);
+    assertThat(cluster.readDeliveries())
+        .extracting(MoveCluster.Delivery::offset)
+        .isEqualTo(LongStream.range(0, messageCount).boxed().toList());
+  }
+
+  private List<ReadShardRequest> listReads() {
+    return cluster.sentCalls.stream()
+        .filter(call -> call.type() == FrameType.READ_SHARD)
+        .map(MoveSpaceTest::decodeRead)
+        .toList();
+  }
+
+  private static ReadShardRequest decodeRead(MoveCluster.Call call) {
+    return ReadShardRequest.decode(call.body().duplicate());
+  }
+
+  private void sendBacklog(int budgetPercent) {
+    for (int count = 0; count < 10 * budgetPercent; count++) {
+      // The log stores refused sends too, so none is repeated during a freeze.
+      while (sendMessage(ORDERS, MessageRecord.NOT_DELAYED) == ErrorCode.QUEUE_SEALED) {
+        cluster.runForMs(500);
+      }
+      cluster.runForMs(20);
+    }
   }
 
   /** Returns a second shard of group 0, which has no message of the orders. */

@@ -1,6 +1,7 @@
 package io.pomelo.broker.retention.expiry;
 
 import io.pomelo.broker.core.AgeCorrection;
+import io.pomelo.broker.queue.PrefixCutoffs;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.metadata.TopicConfig;
 import org.agrona.collections.Long2LongHashMap;
@@ -28,14 +29,43 @@ final class AgeCutoffs {
     return cutoffsByAge.get(ageMs);
   }
 
-  /** As the other overload, and in the prefix of a moved queue by the messages' original age. */
-  long getCutoff(int queueId, long ageMs) {
-    long timeMs = ageCorrection.toTimestampMs(nowMs - ageMs);
-    return Math.max(getCutoff(ageMs), queues.getPrefixCutoffs().findCutoff(queueId, timeMs));
+  /** Like {@link #getCutoff}, and in the prefix of a moved queue by the messages' original age. */
+  long getRetentionCutoff(int queueId, TopicConfig config) {
+    return getQueueCutoff(
+        queueId,
+        PrefixCutoffs.Limit.RETENTION,
+        config.retentionMs(),
+        /* isUnknownPrefixOld= */ false);
   }
 
   /** Returns the visible position from which the topic's {@code min-retention} keeps messages. */
-  long getMinRetentionPosition(TopicConfig config) {
-    return config.minRetentionMs() == 0 ? Long.MAX_VALUE : getCutoff(config.minRetentionMs());
+  long getMinRetentionPosition(int queueId, TopicConfig config) {
+    return config.minRetentionMs() == 0
+        ? Long.MAX_VALUE
+        : getQueueCutoff(
+            queueId,
+            PrefixCutoffs.Limit.MIN_RETENTION,
+            config.minRetentionMs(),
+            /* isUnknownPrefixOld= */ false);
+  }
+
+  /**
+   * Like {@link #getMinRetentionPosition}, but omits a prefix whose first search is still running.
+   * Otherwise each new leader would refuse sends for it.
+   */
+  long estimateMinRetentionPosition(int queueId, TopicConfig config) {
+    return getQueueCutoff(
+        queueId,
+        PrefixCutoffs.Limit.MIN_RETENTION,
+        config.minRetentionMs(),
+        /* isUnknownPrefixOld= */ true);
+  }
+
+  private long getQueueCutoff(
+      int queueId, PrefixCutoffs.Limit limit, long ageMs, boolean isUnknownPrefixOld) {
+    long timeMs = ageCorrection.toTimestampMs(nowMs - ageMs);
+    return Math.max(
+        getCutoff(ageMs),
+        queues.getPrefixCutoffs().findCutoff(queueId, limit, timeMs, isUnknownPrefixOld));
   }
 }

@@ -245,16 +245,7 @@ final class ExpiryScan {
       return;
     }
     int row = QueueIds.getRow(queueId);
-    // The min-retention of a moved queue's prefix counts from the move, but delays no expiry by
-    // age.
-    long position =
-        Math.min(
-            cutoff,
-            Math.max(
-                ages.getMinRetentionPosition(topic.config()),
-                ages.getCutoff(
-                    queueId,
-                    Math.max(topic.config().retentionMs(), topic.config().minRetentionMs()))));
+    long position = Math.min(cutoff, ages.getMinRetentionPosition(queueId, topic.config()));
     long earlyBytes =
         historyMeter.estimateBytes(
             queueId, Math.max(positions[row], getTopicCutoff(queueId, topic)), position);
@@ -273,7 +264,7 @@ final class ExpiryScan {
   }
 
   private long getTopicCutoff(int queueId, TopicMetadata topic) {
-    return Math.max(ages.getCutoff(queueId, topic.config().retentionMs()), getSizeCutoff(topic));
+    return Math.max(ages.getRetentionCutoff(queueId, topic.config()), getSizeCutoff(topic));
   }
 
   private long getSizeCutoff(TopicMetadata topic) {
@@ -289,7 +280,7 @@ final class ExpiryScan {
     long retentionMs = topic.config().retentionMs();
     long releaseAgeMs = consumers.getHoldMonitor().getReleaseAgeMs(topic, queueId);
     return Math.max(
-        releaseAgeMs > retentionMs ? ages.getCutoff(queueId, retentionMs) : 0,
+        releaseAgeMs > retentionMs ? ages.getRetentionCutoff(queueId, topic.config()) : 0,
         releaseAgeMs > QuotaPolicy.RELEASE_GRACE_MS ? sizeCutoffs.all().get(topic.topicId()) : 0);
   }
 }

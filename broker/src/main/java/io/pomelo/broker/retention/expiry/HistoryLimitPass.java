@@ -5,6 +5,7 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.measurement.HistoryMeter;
 import io.pomelo.broker.retention.measurement.HistorySize;
+import io.pomelo.broker.retention.measurement.MoveSizeMeter;
 import io.pomelo.broker.retention.measurement.PendingSizeMeter;
 import io.pomelo.broker.retention.measurement.TopicHistory;
 import io.pomelo.broker.retention.measurement.TopicSizeScan;
@@ -13,6 +14,7 @@ import io.pomelo.broker.retention.space.DiskUsage;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -23,17 +25,16 @@ import org.agrona.collections.Long2LongHashMap;
 final class HistoryLimitPass {
   private static final int STEPS_PER_POLL = 512;
 
+  /** Up to this multiple of the normal excess, expiry waits for the measurement of a move. */
+  private static final int MAX_UNMEASURED_EXCESS_FACTOR = 8;
+
   private final BrokerContext context;
   private final DiskUsage diskUsage;
   private final PendingSizeMeter pendingSizes;
+  private final MoveSizeMeter moveSizes;
+  private final AgeCutoffs ages;
   private final List<TopicHistory> topics = new ArrayList<>();
   private final Long2LongHashMap limitsByTopicId = new Long2LongHashMap(0);
-
-  /**
-   * Whether a move keeps messages here that belong to no topic's size. All else then counts as
-   * live.
-   */
-  private final boolean hasUnmeasuredQueues;
 
   private int measuredCount;
   private int searchedCount;
@@ -46,20 +47,23 @@ final class HistoryLimitPass {
       DiskUsage diskUsage,
       HistoryMeter meter,
       PendingSizeMeter pendingSizes,
+      MoveSizeMeter moveSizes,
       AgeCutoffs ages) {
     this.context = context;
     this.diskUsage = diskUsage;
     this.pendingSizes = pendingSizes;
-    hasUnmeasuredQueues = queues.getMoves().hasUnexpirableQueues();
+    this.moveSizes = moveSizes;
+    this.ages = ages;
     long oldPosition = ages.getCutoff(TopicSizeScan.YOUNG_BACKLOG_MS);
     for (TopicMetadata topic : queues.getMetadata().listTopics()) {
       boolean isExpiryStopped =
           queues.isExpiryPaused(topic.topicId())
               || consumers.getHorizon().getUnconfirmedMs(topic) > TopicSizeScan.YOUNG_BACKLOG_MS;
-      long maxPosition = isExpiryStopped ? 0 : ages.getMinRetentionPosition(topic.config());
+      IntToLongFunction maxPositions =
+          queueId -> isExpiryStopped ? 0 : ages.getMinRetentionPosition(queueId, topic.config());
       topics.add(
           new TopicHistory(
-              meter, queues, consumers, topic, context.groupId(), oldPosition, maxPosition));
+              meter, queues, consumers, topic, context.groupId(), oldPosition, maxPositions));
     }
   }
 
@@ -88,10 +92,20 @@ final class HistoryLimitPass {
     return limitsByTopicId;
   }
 
+  AgeCutoffs getAges() {
+    return ages;
+  }
+
   private long computeFloorBytes() {
     List<HistorySize> sizes = topics.stream().map(TopicHistory::getSize).toList();
-    long otherLiveBytes = diskUsage.getMeter().getNonRecordBytes() + pendingSizes.getRecordBytes();
-    if (hasUnmeasuredQueues) {
+    long otherLiveBytes =
+        diskUsage.getMeter().getNonRecordBytes()
+            + pendingSizes.getRecordBytes()
+            + moveSizes.getRecordBytes();
+    if (moveSizes.hasUnmeasuredQueues()
+        && diskUsage.getExcessBytes()
+            > MAX_UNMEASURED_EXCESS_FACTOR * diskUsage.getNormalExcessBytes()) {
+      // All that belongs to no topic then counts as live.
       otherLiveBytes =
           Math.max(
               otherLiveBytes,

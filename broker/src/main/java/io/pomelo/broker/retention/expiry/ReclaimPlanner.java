@@ -6,6 +6,7 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.measurement.HistoryMeter;
 import io.pomelo.broker.retention.measurement.LiveRecords;
+import io.pomelo.broker.retention.measurement.MoveSizeMeter;
 import io.pomelo.broker.retention.measurement.PendingSizeMeter;
 import io.pomelo.broker.retention.space.DiskUsage;
 import io.pomelo.storage.compaction.ScanStatus;
@@ -38,9 +39,11 @@ final class ReclaimPlanner {
   private final LiveRecords liveRecords;
   private final HistoryMeter historyMeter;
   private final PendingSizeMeter pendingSizes;
+  private final MoveSizeMeter moveSizes;
   private final AgeCorrection ageCorrection;
 
   private @Nullable HistoryLimitPass limitPass;
+  private @Nullable AgeCutoffs limitAges;
   private Long2LongHashMap limitsByTopicId = new Long2LongHashMap(0);
 
   /** The {@link HistoryMeter#getPassCount} with which the last limit pass began. */
@@ -60,9 +63,11 @@ final class ReclaimPlanner {
       LiveRecords liveRecords,
       HistoryMeter historyMeter,
       PendingSizeMeter pendingSizes,
+      MoveSizeMeter moveSizes,
       AgeCorrection ageCorrection) {
     this.historyMeter = historyMeter;
     this.pendingSizes = pendingSizes;
+    this.moveSizes = moveSizes;
     this.ageCorrection = ageCorrection;
     this.context = context;
     this.queues = queues;
@@ -76,10 +81,16 @@ final class ReclaimPlanner {
   void poll() {
     updateLimits();
     long nowMs = context.clock().getMonotonicMs();
-    if (search == null && !limitsByTopicId.isEmpty() && isSearchDue(nowMs)) {
+    if (search == null && limitAges != null && !limitsByTopicId.isEmpty() && isSearchDue(nowMs)) {
       search =
           new ReclaimSearch(
-              context.logRetention(), queues, consumers, diskUsage, liveRecords, limitsByTopicId);
+              context.logRetention(),
+              queues,
+              consumers,
+              diskUsage,
+              liveRecords,
+              limitsByTopicId,
+              limitAges);
       searchLogEndPosition = context.logRetention().getEndPosition();
       searchStartMs = nowMs;
     }
@@ -134,12 +145,14 @@ final class ReclaimPlanner {
                 diskUsage,
                 historyMeter,
                 pendingSizes,
+                moveSizes,
                 new AgeCutoffs(queues, ageCorrection, nowMs));
       }
       meterPassCount = historyMeter.getPassCount();
     }
     if (limitPass != null && limitPass.advancePass()) {
       limitsByTopicId = limitPass.getLimitsByTopicId();
+      limitAges = limitPass.getAges();
       limitPass = null;
     }
   }

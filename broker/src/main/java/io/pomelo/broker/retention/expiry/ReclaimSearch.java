@@ -39,6 +39,7 @@ final class ReclaimSearch implements IndexWalk {
   private final long startPosition;
   private final ReclaimHistogram histogram;
   private final Long2LongHashMap limitsByTopicId;
+  private final AgeCutoffs ages;
   private final IndexScan scan;
   private final BitSet rowsWithOlderRecords = new BitSet();
 
@@ -58,7 +59,9 @@ final class ReclaimSearch implements IndexWalk {
       ConsumerService consumers,
       DiskUsage diskUsage,
       LiveRecords liveRecords,
-      Long2LongHashMap limitsByTopicId) {
+      Long2LongHashMap limitsByTopicId,
+      AgeCutoffs ages) {
+    this.ages = ages;
     this.limitsByTopicId = limitsByTopicId;
     this.log = log;
     this.queues = queues;
@@ -159,7 +162,10 @@ final class ReclaimSearch implements IndexWalk {
 
     QueueSearch(int queueId, TopicMetadata topic) {
       this.queueId = queueId;
-      limitPosition = limitsByTopicId.get(topic.topicId());
+      limitPosition =
+          Math.min(
+              limitsByTopicId.get(topic.topicId()),
+              ages.getMinRetentionPosition(queueId, topic.config()));
       acknowledgedEndOffset =
           isExpiryStopped(topic) ? 0 : consumers.getLowestUnacknowledgedOffset(queueId);
     }

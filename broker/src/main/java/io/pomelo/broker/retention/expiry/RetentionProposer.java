@@ -9,6 +9,7 @@ import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.measurement.DiskMeter;
 import io.pomelo.broker.retention.measurement.HistoryMeter;
 import io.pomelo.broker.retention.measurement.LiveRecords;
+import io.pomelo.broker.retention.measurement.MoveSizeMeter;
 import io.pomelo.broker.retention.measurement.PendingSizeMeter;
 import io.pomelo.broker.retention.measurement.TopicSizeScan;
 import io.pomelo.broker.retention.policy.DropAllowances;
@@ -59,11 +60,14 @@ final class RetentionProposer {
   private final DropAllowances drops = new DropAllowances();
   private final ReclaimPlanner reclaimPlanner;
   private final PendingSizeMeter pendingSizes;
+  private final MoveSizeMeter moveSizes;
   private final HistoryMeter historyMeter;
   private final EarlyExpiryReport report;
   private final ArchiveService archive;
 
-  /** Whether {@link #pendingSizes} has changed since the last size scan began. */
+  /**
+   * Whether {@link #pendingSizes} or {@link #moveSizes} has changed since the last size scan began.
+   */
   private boolean havePendingSizesChanged;
 
   private @Nullable SizeLimitPass sizeScan;
@@ -117,6 +121,7 @@ final class RetentionProposer {
     this.diskUsage = diskUsage;
     this.quotas = quotas;
     this.pendingSizes = pendingSizes;
+    moveSizes = new MoveSizeMeter(context, queues.getMoves());
     meters = new TopicSizeScan.Meters(queues);
     for (TopicMetadata topic : queues.getMetadata().listTopics()) {
       if (!quotas.refusesAllSends(topic.topicId())) {
@@ -133,6 +138,7 @@ final class RetentionProposer {
             liveRecords,
             historyMeter,
             pendingSizes,
+            moveSizes,
             ageCorrection);
     sizeScanCapacityBytes = getQuotaCapacityBytes();
     expiryScanEndNanos = context.clock().getMonotonicNanos();
@@ -141,6 +147,8 @@ final class RetentionProposer {
 
   void poll() {
     if (!archive.isInUse()) {
+      havePendingSizesChanged |=
+          moveSizes.advanceMeasurement(getQuotaCapacityBytes(), diskUsage.getRetainedBytes());
       reclaimPlanner.poll();
     }
     if (context.log().getFormatVersion() >= FormatVersion.V3) {
@@ -250,11 +258,12 @@ final class RetentionProposer {
             queues,
             consumers,
             meters,
-            new AgeCutoffs(queues, ageCorrection, nowMs)::getMinRetentionPosition),
+            new AgeCutoffs(queues, ageCorrection, nowMs)::estimateMinRetentionPosition),
         new QuotaPolicy.GroupSizes(
             meter.getBudgetBytes(),
             sizeScanCapacityBytes,
             meter.getRetainedBytes(),
+            archive.isInUse() ? 0 : moveSizes.getDiskBytes(),
             pendingSizes.getSizes(),
             pendingSizes.hasResult() ? List.of() : quotas.listPendingViolations()),
         replays,

@@ -3,6 +3,7 @@ package io.pomelo.broker.retention.measurement;
 import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.function.IntToLongFunction;
 
 /** Estimates one topic's {@link HistorySize}, and then where its history has a given size. */
 public final class TopicHistory {
@@ -15,12 +16,16 @@ public final class TopicHistory {
   private final int topicId;
   private final int[] queueIds;
   private final long oldPosition;
-  private final long maxPosition;
+  private final IntToLongFunction maxPositions;
 
   /** By queue, the size of the messages that follow its history. */
   private final long[] backlogBytes;
 
+  /** By queue, the size of the history that may not expire early. */
+  private final long[] keptQueueBytes;
+
   private int queueIndex;
+  private long highestMaxPosition;
   private long retainedBytes;
   private long historyBytes;
   private long keptBytes;
@@ -33,7 +38,7 @@ public final class TopicHistory {
   /**
    * @param oldPosition a backlog that begins at or above it counts as history, so that a burst is
    *     charged to its own topic
-   * @param maxPosition nothing from this visible position on may expire early
+   * @param maxPositions by queue id, the visible position from which nothing may expire early
    */
   public TopicHistory(
       HistoryMeter meter,
@@ -42,15 +47,16 @@ public final class TopicHistory {
       TopicMetadata topic,
       int groupId,
       long oldPosition,
-      long maxPosition) {
+      IntToLongFunction maxPositions) {
     this.meter = meter;
     this.queues = queues;
     this.consumers = consumers;
     this.oldPosition = oldPosition;
-    this.maxPosition = maxPosition;
+    this.maxPositions = maxPositions;
     topicId = topic.topicId();
     queueIds = TopicMeasurement.listQueueIds(topic, groupId);
     backlogBytes = new long[queueIds.length];
+    keptQueueBytes = new long[queueIds.length];
   }
 
   public int getTopicId() {
@@ -69,7 +75,10 @@ public final class TopicHistory {
       backlogBytes[queueIndex] = estimateBacklogBytes(queueId, queueBytes);
       retainedBytes += queueBytes;
       historyBytes += estimateHistoryBytes(0);
-      keptBytes += estimateHistoryBytes(maxPosition);
+      long maxPosition = maxPositions.applyAsLong(queueId);
+      highestMaxPosition = Math.max(highestMaxPosition, maxPosition);
+      keptQueueBytes[queueIndex] = estimateHistoryBytes(maxPosition);
+      keptBytes += keptQueueBytes[queueIndex];
       highPosition = Math.max(highPosition, queues.getLastVisiblePosition(queueId) + 1);
     }
     queueIndex++;
@@ -89,11 +98,11 @@ public final class TopicHistory {
       return true;
     }
     if (floorBytes <= keptBytes) {
-      lowPosition = maxPosition;
+      lowPosition = highestMaxPosition;
       return true;
     }
     long position = (lowPosition + highPosition) >>> 1;
-    partialBytes += estimateHistoryBytes(position);
+    partialBytes += Math.max(estimateHistoryBytes(position), keptQueueBytes[queueIndex]);
     if (++queueIndex < queueIds.length) {
       return false;
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class TopicMeasurement implements IndexWalk {
   private final QueueMeter meter;
   private final IntToLongFunction minOffsets;
-  private final long minPosition;
+  private final IntToLongFunction minPositions;
   private final long oldPosition;
   private final int[] queueIds;
   private final List<MessageSizes.QueuePart> parts = new ArrayList<>();
@@ -32,10 +32,10 @@ final class TopicMeasurement implements IndexWalk {
       int groupId,
       QueueMeter meter,
       IntToLongFunction minOffsets,
-      long minPosition,
+      IntToLongFunction minPositions,
       long oldPosition) {
     this.oldPosition = oldPosition;
-    this.minPosition = minPosition;
+    this.minPositions = minPositions;
     this.meter = meter;
     this.minOffsets = minOffsets;
     queueIds = listQueueIds(topic, groupId);
@@ -82,7 +82,7 @@ final class TopicMeasurement implements IndexWalk {
     long minOffset = minOffsets.applyAsLong(queueId);
     minOffsetSum += minOffset;
     publishedBytes += meter.getPublishedBytes(queueId);
-    meter.startMeasurement(queueId, minOffset, minPosition, this::addQueue);
+    meter.startMeasurement(queueId, minOffset, minPositions.applyAsLong(queueId), this::addQueue);
   }
 
   /**

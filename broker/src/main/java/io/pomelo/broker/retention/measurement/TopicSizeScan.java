@@ -12,7 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
-import java.util.function.ToLongFunction;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One measurement of all topics' {@link TopicSizes} on the leader, which spans many polls. */
@@ -56,7 +56,7 @@ public final class TopicSizeScan {
       QueueTable queues,
       ConsumerService consumers,
       Meters meters,
-      ToLongFunction<TopicConfig> minRetentionPositions) {
+      ToLongBiFunction<Integer, TopicConfig> minRetentionPositions) {
     this.context = context;
     this.queues = queues;
     this.consumers = consumers;
@@ -67,23 +67,24 @@ public final class TopicSizeScan {
     meters.guaranteed().removeDeletedQueues();
     for (TopicMetadata topic : queues.getMetadata().listTopics()) {
       long unconfirmedMs = consumers.getHorizon().getUnconfirmedMs(topic);
+      long reservedPosition =
+          unconfirmedMs > YOUNG_BACKLOG_MS ? findPositionByAge(unconfirmedMs) : 0;
       topics.add(
           new MeasuredTopic(
               topic,
-              addMeasurement(topic, meters.backlog(), this::getBacklogOffset, 0),
+              addMeasurement(topic, meters.backlog(), this::getBacklogOffset, _ -> 0),
               topic.config().retentionBytes() > 0
-                  ? addMeasurement(topic, meters.retained(), _ -> 0, 0)
+                  ? addMeasurement(topic, meters.retained(), _ -> 0, _ -> 0)
                   : null,
               unconfirmedMs > YOUNG_BACKLOG_MS
-                  ? addMeasurement(
-                      topic, meters.reserved(), _ -> 0, findPositionByAge(unconfirmedMs))
+                  ? addMeasurement(topic, meters.reserved(), _ -> 0, _ -> reservedPosition)
                   : null,
               topic.config().minRetentionMs() > 0
                   ? addMeasurement(
                       topic,
                       meters.guaranteed(),
                       _ -> 0,
-                      minRetentionPositions.applyAsLong(topic.config()))
+                      queueId -> minRetentionPositions.applyAsLong(queueId, topic.config()))
                   : null));
     }
   }
@@ -109,9 +110,13 @@ public final class TopicSizeScan {
   }
 
   private TopicMeasurement addMeasurement(
-      TopicMetadata topic, QueueMeter meter, IntToLongFunction minOffsets, long minPosition) {
+      TopicMetadata topic,
+      QueueMeter meter,
+      IntToLongFunction minOffsets,
+      IntToLongFunction minPositions) {
     TopicMeasurement measurement =
-        new TopicMeasurement(topic, context.groupId(), meter, minOffsets, minPosition, oldPosition);
+        new TopicMeasurement(
+            topic, context.groupId(), meter, minOffsets, minPositions, oldPosition);
     walks.addWalk(measurement);
     return measurement;
   }

@@ -44,6 +44,12 @@ public final class QuotaPolicy {
   private static final double TOTAL_PENDING_SHARE = 0.80;
 
   /**
+   * Moves lower the backlogs' quotas only beyond this share. A source that has given up nearly all
+   * of its history thus keeps space for its small backlogs.
+   */
+  private static final double TOLERATED_MOVE_SHARE = TOTAL_PENDING_SHARE - TOTAL_BACKLOG_SHARE;
+
+  /**
    * A replay takes no new space, so it lowers no other limit while all backlogs and pending
    * messages are below this share. Beyond it, the disk needs the space that the replay keeps from
    * expiring.
@@ -59,12 +65,14 @@ public final class QuotaPolicy {
   /**
    * The state of the whole group when a measurement began.
    *
+   * @param moveBytes the disk space of the hidden and the given-up queues
    * @param inheritedViolations stay in force, because no pending size is known yet
    */
   public record GroupSizes(
       long budgetBytes,
       long capacityBytes,
       long retainedBytes,
+      long moveBytes,
       PendingSizes pending,
       List<QuotaViolation> inheritedViolations) {}
 
@@ -99,7 +107,10 @@ public final class QuotaPolicy {
     long totalReplayedBytes = topics.stream().mapToLong(this::estimateReplayedBytes).sum();
     long guaranteedBytes =
         topics.stream().mapToLong(TopicSizes::estimateGuaranteedHistoryBytes).sum();
-    long moveBytes = topics.stream().mapToLong(topic -> topic.backlog().originBytes()).sum();
+    long moveBytes =
+        group.moveBytes() + topics.stream().mapToLong(topic -> topic.backlog().originBytes()).sum();
+    long toleratedMoveBytes =
+        Math.min(moveBytes, (long) (group.capacityBytes() * TOLERATED_MOVE_SHARE));
     long unexpirableBytes = totalBacklogBytes + pendingBytes + moveBytes;
     boolean areReplaysExempt =
         unexpirableBytes < (long) (group.capacityBytes() * TOTAL_REPLAY_SHARE);
@@ -107,7 +118,8 @@ public final class QuotaPolicy {
       int violationCount = violations.size();
       long otherReplayedBytes = totalReplayedBytes - estimateReplayedBytes(topic);
       long allBytes = unexpirableBytes + guaranteedBytes;
-      long occupiedBytes = allBytes - (areReplaysExempt ? otherReplayedBytes : 0);
+      long occupiedBytes =
+          allBytes - toleratedMoveBytes - (areReplaysExempt ? otherReplayedBytes : 0);
       evaluateTopic(
           topic,
           occupiedBytes - topic.estimateGuaranteedHistoryBytes(),

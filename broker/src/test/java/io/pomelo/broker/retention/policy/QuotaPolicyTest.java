@@ -59,6 +59,7 @@ class QuotaPolicyTest {
             100 * PERCENT_BYTES,
             100 * PERCENT_BYTES,
             /* retainedBytes= */ 45 * PERCENT_BYTES + byteCount,
+            /* moveBytes= */ 0,
             new PendingSizes(row.equals("pending") ? byteCount : 0, new Long2LongHashMap(0), 0),
             List.of());
 
