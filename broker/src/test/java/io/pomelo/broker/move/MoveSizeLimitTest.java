@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.broker.Broker;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.core.BrokerOptions;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.TopicConfig;
@@ -103,15 +104,31 @@ class MoveSizeLimitTest {
 
   @Test
   void backlogBelowTheAutomaticQuotaIsRetainedAfterAMove() {
-    // With their index entries and the journal, the messages take 43% of it.
-    replaceCluster(/* diskBudgetBytes= */ 33 << 20, null);
+    // With their index entries and the journal, the messages take 46% of it, and their origins 9%.
+    replaceCluster(/* diskBudgetBytes= */ 31 << 20, null);
     cluster.alterTopic(TopicConfig.DEFAULT.withBacklogQuota(0, BacklogPolicy.DROP));
     sendMessages(3 * MESSAGE_COUNT, MessageRecord.NOT_DELAYED);
 
     cluster.moveShard(0, 1);
-    cluster.runForMs(3000);
+    cluster.runForMs(11_000);
 
     assertThat(cluster.readBodies().size()).isEqualTo(3 * MESSAGE_COUNT);
+  }
+
+  @Test
+  void automaticQuotaCountsTheIndexesOfAMovedBacklog() {
+    replaceCluster(/* diskBudgetBytes= */ 31 << 20, null);
+    sendMessages(3 * MESSAGE_COUNT, MessageRecord.NOT_DELAYED);
+    cluster.moveShard(0, 1);
+
+    // The backlog took 46% of the source's disk, and takes 62% of this one. These add 2%.
+    ErrorCode result = ErrorCode.NONE;
+    for (int count = 0; count < 3 && result == ErrorCode.NONE; count++) {
+      result = client.trySend(1, TestMessage.of(cluster.getTopic(), "a", "x".repeat(320_000)));
+      cluster.runForMs(2000);
+    }
+
+    assertThat(result).isEqualTo(ErrorCode.BACKLOG_QUOTA_EXCEEDED);
   }
 
   /** Without a visible message, the moved queue has an empty prefix. */

@@ -8,14 +8,14 @@ import org.agrona.collections.Long2LongHashMap;
  *
  * @param recordBytes as the records were sent; a lower bound if an index was unreadable
  * @param diskBytes {@code recordBytes} and an estimate of the index entries
- * @param originBytes what moves have added to the records, which neither of those includes
+ * @param overheadBytes see {@link QueueMeter}; neither of those includes it
  * @param publishedBytes a counter of what the topic has received; only differences have a meaning
  * @param minOffsetSum the sum of the offsets from which the queues were measured, expired or not
  */
 public record MessageSizes(
     long recordBytes,
     long diskBytes,
-    long originBytes,
+    long overheadBytes,
     long publishedBytes,
     long minOffsetSum,
     List<QueuePart> parts) {

@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.record.RecordOrigin;
 import io.pomelo.storage.compaction.ScanStatus;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.index.IndexScan;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the exact size of a queue's unexpired, unarchived messages from some offset on. The
- * origins that moves have added to the records are measured separately.
+ * <i>overhead</i> of splits and moves is measured separately: the origins in the records, their
+ * index, and the entries in the queue's parts.
  *
  * <p>The index has no cumulative sizes, so the meter keeps sparse <i>marks</i> that have them, and
  * reads entries only up to the first mark. A backlog that only grows needs no read. Marks are
@@ -45,11 +47,11 @@ public final class QueueMeter {
    *
    * @param precedingBytes the size of the entries below {@code offset}, on the scale of {@link
    *     #getPublishedBytes}
-   * @param precedingOriginBytes the same for their origins
+   * @param precedingOverheadBytes the same for their overhead
    * @param visiblePosition between the visible positions of the two entries, inclusive
    */
   private record Mark(
-      long offset, long precedingBytes, long precedingOriginBytes, long visiblePosition) {}
+      long offset, long precedingBytes, long precedingOverheadBytes, long visiblePosition) {}
 
   /**
    * The first mark is at the first unexpired entry from {@code minOffset} on.
@@ -61,15 +63,16 @@ public final class QueueMeter {
 
     /** Stores differences. As objects, even two marks would exceed a queue's share of memory. */
     byte[] encodeMarks(ByteBuf buffer) {
-      boolean hasOrigins = marks.stream().anyMatch(mark -> mark.precedingOriginBytes() != 0);
-      Wire.writeVarLong(buffer.clear().writeInt(revision).writeBoolean(hasOrigins), minOffset);
+      boolean hasOverhead = marks.stream().anyMatch(mark -> mark.precedingOverheadBytes() != 0);
+      Wire.writeVarLong(buffer.clear().writeInt(revision).writeBoolean(hasOverhead), minOffset);
       Wire.writeVarLong(buffer, minPosition);
       Mark previous = ZERO_MARK;
       for (Mark mark : marks) {
         Wire.writeVarLong(buffer, mark.offset() - previous.offset());
         Wire.writeVarLong(buffer, mark.precedingBytes() - previous.precedingBytes());
-        if (hasOrigins) {
-          Wire.writeVarLong(buffer, mark.precedingOriginBytes() - previous.precedingOriginBytes());
+        if (hasOverhead) {
+          Wire.writeVarLong(
+              buffer, mark.precedingOverheadBytes() - previous.precedingOverheadBytes());
         }
         Wire.writeVarLong(buffer, mark.visiblePosition() - previous.visiblePosition());
         previous = mark;
@@ -79,7 +82,7 @@ public final class QueueMeter {
 
     static MeasuredQueue decodeMarks(ByteBuf source) {
       int revision = source.readInt();
-      boolean hasOrigins = source.readBoolean();
+      boolean hasOverhead = source.readBoolean();
       MeasuredQueue queue =
           new MeasuredQueue(
               revision, Wire.readVarLong(source), Wire.readVarLong(source), new ArrayDeque<>());
@@ -88,7 +91,7 @@ public final class QueueMeter {
             new Mark(
                 mark.offset() + Wire.readVarLong(source),
                 mark.precedingBytes() + Wire.readVarLong(source),
-                hasOrigins ? mark.precedingOriginBytes() + Wire.readVarLong(source) : 0,
+                hasOverhead ? mark.precedingOverheadBytes() + Wire.readVarLong(source) : 0,
                 mark.visiblePosition() + Wire.readVarLong(source));
       }
       return queue;
@@ -144,6 +147,15 @@ public final class QueueMeter {
     return queues.getPublishedBytes(queueId) - queues.getPublishedOriginBytes(queueId);
   }
 
+  private long getPublishedOverheadBytes(int queueId) {
+    return addOriginEntries(queues.getPublishedOriginBytes(queueId));
+  }
+
+  /** Each origin also has an entry in the index of origins. */
+  private static long addOriginEntries(long originBytes) {
+    return originBytes + originBytes / RecordOrigin.PROPERTY_SIZE * EntryBatch.ENTRY_BYTES;
+  }
+
   /** Receives the outcome of a measurement. */
   @FunctionalInterface
   public interface Listener {
@@ -167,7 +179,7 @@ public final class QueueMeter {
 
     private Deque<Mark> marks;
     private long readBytes;
-    private long readOriginBytes;
+    private long readOverheadBytes;
     private long readCount;
 
     private Measurement(
@@ -211,7 +223,7 @@ public final class QueueMeter {
             new Mark(
                 endOffset,
                 getPublishedBytes(queueId),
-                queues.getPublishedOriginBytes(queueId),
+                getPublishedOverheadBytes(queueId),
                 queues.getLastVisiblePosition(queueId)));
       }
       this.startOffset = startOffset;
@@ -227,12 +239,14 @@ public final class QueueMeter {
         // Marks are densest at the start, where the next measurement is likely to begin.
         if (readCount % markDistance == 0
             || (readCount >= MIN_MARK_DISTANCE && Long.bitCount(readCount) == 1)) {
-          newMarks.add(new Mark(offset, readBytes, readOriginBytes, visiblePosition));
+          newMarks.add(new Mark(offset, readBytes, readOverheadBytes, visiblePosition));
         }
         readCount++;
         int originBytes = layout.getOriginBytes(position, size, visiblePosition);
         readBytes += size - originBytes;
-        readOriginBytes += originBytes;
+        readOverheadBytes +=
+            addOriginEntries(originBytes)
+                + (offset < layout.ownStartOffset() ? EntryBatch.ENTRY_BYTES : 0);
       }
       return true;
     }
@@ -256,11 +270,13 @@ public final class QueueMeter {
           : getPublishedBytes(queueId) - marks.getFirst().precedingBytes();
     }
 
-    /** Returns the size of the origins, which {@link #getMeasuredBytes} omits. */
-    long getOriginBytes() {
+    /**
+     * Returns the overhead, which neither {@link #getMeasuredBytes} nor the index size includes.
+     */
+    long getOverheadBytes() {
       return queues.findTopic(queueId) == null
           ? 0
-          : queues.getPublishedOriginBytes(queueId) - marks.getFirst().precedingOriginBytes();
+          : getPublishedOverheadBytes(queueId) - marks.getFirst().precedingOverheadBytes();
     }
 
     /** Returns the count of messages that the completed measurement includes. */
@@ -296,13 +312,13 @@ public final class QueueMeter {
 
     private void finishMeasurement() {
       long baseBytes = marks.getFirst().precedingBytes() - readBytes;
-      long baseOriginBytes = marks.getFirst().precedingOriginBytes() - readOriginBytes;
+      long baseOverheadBytes = marks.getFirst().precedingOverheadBytes() - readOverheadBytes;
       for (Mark mark : newMarks.reversed()) {
         marks.addFirst(
             new Mark(
                 mark.offset(),
                 baseBytes + mark.precedingBytes(),
-                baseOriginBytes + mark.precedingOriginBytes(),
+                baseOverheadBytes + mark.precedingOverheadBytes(),
                 mark.visiblePosition()));
       }
       limitMarks(

@@ -21,7 +21,7 @@ final class TopicMeasurement implements IndexWalk {
   private int queueIndex;
   private @Nullable IOException failure;
   private long totalBytes;
-  private long originBytes;
+  private long overheadBytes;
   private long messageCount;
   private long indexBytes;
   private long minOffsetSum;
@@ -73,7 +73,7 @@ final class TopicMeasurement implements IndexWalk {
             queue.getFirstVisiblePosition(),
             queue.getMeasuredBytes()));
     totalBytes += queue.getMeasuredBytes();
-    originBytes += queue.getOriginBytes();
+    overheadBytes += queue.getOverheadBytes();
     indexBytes += queue.estimateIndexBytes(oldPosition);
     messageCount += queue.getMeasuredCount();
   }
@@ -94,7 +94,7 @@ final class TopicMeasurement implements IndexWalk {
     return new MessageSizes(
         totalBytes,
         totalBytes + indexBytes + journalBytes,
-        originBytes,
+        overheadBytes,
         publishedBytes,
         minOffsetSum,
         parts);

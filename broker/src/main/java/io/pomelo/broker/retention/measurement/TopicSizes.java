@@ -63,6 +63,6 @@ public record TopicSizes(
     return (long)
         (historyBytes
             / guaranteed.recordBytes()
-            * (guaranteed.diskBytes() + guaranteed.originBytes()));
+            * (guaranteed.diskBytes() + guaranteed.overheadBytes()));
   }
 }

@@ -108,7 +108,8 @@ public final class QuotaPolicy {
     long guaranteedBytes =
         topics.stream().mapToLong(TopicSizes::estimateGuaranteedHistoryBytes).sum();
     long moveBytes =
-        group.moveBytes() + topics.stream().mapToLong(topic -> topic.backlog().originBytes()).sum();
+        group.moveBytes()
+            + topics.stream().mapToLong(topic -> topic.backlog().overheadBytes()).sum();
     long toleratedMoveBytes =
         Math.min(moveBytes, (long) (group.capacityBytes() * TOLERATED_MOVE_SHARE));
     long unexpirableBytes = totalBacklogBytes + pendingBytes + moveBytes;
