@@ -20,6 +20,7 @@ import io.pomelo.raft.replication.SlowLinkDetector;
 import io.pomelo.raft.rollback.DivergenceDetector;
 import io.pomelo.raft.rollback.LogComparison;
 import io.pomelo.raft.rollback.RestoreDetector;
+import io.pomelo.raft.rollback.SupersededNodeDetector;
 import io.pomelo.raft.rollback.WitnessedCommits;
 import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.LocalHealth;
@@ -56,6 +57,7 @@ final class RaftNode implements RoleTransitions {
   private final VoteHandler voteHandler;
   private final RestoreDetector restoreDetector;
   private final LogComparison logComparison;
+  private final SupersededNodeDetector supersededNodes;
   private final GroupContact contact;
   private final ElectionBackoff electionBackoff = new ElectionBackoff();
   private final SlowLinkDetector slowLinkDetector = new SlowLinkDetector();
@@ -91,6 +93,7 @@ final class RaftNode implements RoleTransitions {
             context, log, persistentState, group, witnessedCommits, restoreDetector);
     logComparison =
         new LogComparison(context, log, persistentState, group, witnessedCommits, restoreDetector);
+    supersededNodes = new SupersededNodeDetector(context, persistentState, group);
     voteHandler =
         new VoteHandler(
             context,
@@ -127,6 +130,10 @@ final class RaftNode implements RoleTransitions {
       restoreDetector.handleUpdate(sender, update);
       logComparison.recordHistory(sender, update);
     } else if (restoreDetector.isStartupCheckDone() && !group.isStandby()) {
+      if (message instanceof VoteRequest request && supersededNodes.checkCandidate(sender, request)) {
+        // Its node id may be the leader's, and the request would then end that leadership.
+        return;
+      }
       if (sender.term() > persistentState.getTerm()) {
         persistentState.setVote(sender.term(), GroupView.NO_NODE);
         becomeFollower(GroupView.NO_NODE);
@@ -375,6 +382,10 @@ final class RaftNode implements RoleTransitions {
 
   LogComparison getLogComparison() {
     return logComparison;
+  }
+
+  SupersededNodeDetector getSupersededNodes() {
+    return supersededNodes;
   }
 
   DivergenceDetector getDivergenceDetector() {

@@ -623,6 +623,7 @@ public final class Replica<M extends StateMachine> implements AutoCloseable {
             node.getWitnessedCommits(),
             node.getDivergenceDetector(),
             node.getLogComparison(),
+            node.getSupersededNodes(),
             issues)
         .collectIssues(
             getStatus(),

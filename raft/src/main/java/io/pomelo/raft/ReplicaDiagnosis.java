@@ -7,6 +7,7 @@ import io.pomelo.raft.replication.FollowerProgress;
 import io.pomelo.raft.replication.Leader;
 import io.pomelo.raft.rollback.DivergenceDetector;
 import io.pomelo.raft.rollback.LogComparison;
+import io.pomelo.raft.rollback.SupersededNodeDetector;
 import io.pomelo.raft.rollback.WitnessedCommits;
 import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.LocalHealth;
@@ -28,6 +29,7 @@ final class ReplicaDiagnosis {
   private final WitnessedCommits witnessedCommits;
   private final DivergenceDetector divergenceDetector;
   private final LogComparison logComparison;
+  private final SupersededNodeDetector supersededNodes;
   private final List<HealthIssue> issues;
 
   ReplicaDiagnosis(
@@ -40,6 +42,7 @@ final class ReplicaDiagnosis {
       WitnessedCommits witnessedCommits,
       DivergenceDetector divergenceDetector,
       LogComparison logComparison,
+      SupersededNodeDetector supersededNodes,
       List<HealthIssue> issues) {
     this.context = context;
     this.log = log;
@@ -50,6 +53,7 @@ final class ReplicaDiagnosis {
     this.witnessedCommits = witnessedCommits;
     this.divergenceDetector = divergenceDetector;
     this.logComparison = logComparison;
+    this.supersededNodes = supersededNodes;
     this.issues = issues;
   }
 
@@ -77,6 +81,7 @@ final class ReplicaDiagnosis {
     logComparison
         .describeDivergence()
         .ifPresent(description -> addIssue(HealthCause.LOG_DIVERGED, description));
+    supersededNodes.describeNodes().forEach(description -> addIssue(HealthCause.LOG_DIVERGED, description));
     witnessedCommits
         .describeRecentLoss()
         .ifPresent(description -> addIssue(HealthCause.DATA_LOST, description));

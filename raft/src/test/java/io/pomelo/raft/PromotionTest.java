@@ -14,6 +14,14 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.raft.message.MessageHeader;
+import io.pomelo.raft.message.MessageType;
+import io.pomelo.raft.message.VoteRequest;
+import io.pomelo.raft.simulation.SimulatedGroup;
+import io.pomelo.storage.log.LogPoint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -80,6 +88,31 @@ class PromotionTest extends ThreeNodeTestBase {
     promoteFollower();
 
     assertLogKeptAfterPrefixDeletion(false);
+  }
+
+  /** A witness has told the lost node the current term, and its replacement leads. */
+  @Test
+  void campaignOfASupersededNodeDoesNotDeposeItsReplacement() {
+    UUID lostDirectoryId = otherFollower.getVoter().directoryId();
+    promoteFollower();
+    fixture.assertConvergence(List.of(follower, otherFollower));
+    assertThat(transferLeadership(otherFollower.getNodeId())).isTrue();
+    fixture.awaitCommands(10);
+    ByteBuf message = Unpooled.buffer();
+    new MessageHeader(
+            MessageType.VOTE_REQUEST,
+            SimulatedGroup.CLUSTER_ID,
+            otherFollower.getNodeId(),
+            lostDirectoryId,
+            MessageHeader.NOT_RESTORED,
+            follower.getStatus().term())
+        .encode(message);
+    new VoteRequest(/* isPreVote= */ true, follower.getVoter().directoryId(), LogPoint.ORIGIN)
+        .encode(message);
+
+    follower.getReplica().handlePeerMessage(otherFollower.getNodeId(), message);
+
+    assertThat(follower.getStatus().leaderId()).isEqualTo(otherFollower.getNodeId());
   }
 
   /** The operator's command repeats its request for 5 s. */

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * The frames of the peer port: {@code i32 length of the rest | u8 type | payload}. The ordinal is
- * the wire value. All but PLAN_REQUEST and REJECTION are sent by the node that connected.
+ * the wire value. The node that accepted sends only PLAN_REQUEST, PLAN and REJECTION.
  */
 public enum PeerFrameType {
   /** A {@link PeerHello}; always the first frame. */

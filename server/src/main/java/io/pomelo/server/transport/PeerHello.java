@@ -11,9 +11,10 @@ import java.util.UUID;
  * Opens a peer connection, so that a reused or mistyped address cannot mix up nodes or clusters.
  *
  * @param groupId that of the source's broker replica, whose messages only that group may receive
+ * @param acceptsPlan whether the source takes a PLAN in reply; release 0.4.0 would disconnect
  */
 record PeerHello(
-    UUID clusterId, int sourceNodeId, int targetNodeId, long topologyVersion, int groupId)
+    UUID clusterId, int sourceNodeId, int targetNodeId, long topologyVersion, int groupId, boolean acceptsPlan)
     implements Encodable {
   private static final int VERSION = 1;
 
@@ -21,7 +22,7 @@ record PeerHello(
   private static final int UNKNOWN_GROUP = -1;
 
   PeerHello(UUID clusterId, int sourceNodeId, int targetNodeId, long topologyVersion) {
-    this(clusterId, sourceNodeId, targetNodeId, topologyVersion, UNKNOWN_GROUP);
+    this(clusterId, sourceNodeId, targetNodeId, topologyVersion, UNKNOWN_GROUP, /* acceptsPlan= */ false);
   }
 
   boolean isOfOtherGroup(int localGroupId) {
@@ -40,7 +41,8 @@ record PeerHello(
         source.readInt(),
         source.readInt(),
         source.readLong(),
-        source.isReadable() ? source.readInt() : UNKNOWN_GROUP);
+        source.isReadable() ? source.readInt() : UNKNOWN_GROUP,
+ source.isReadable() && source.readBoolean());
   }
 
   @Override
@@ -51,6 +53,6 @@ record PeerHello(
         .writeInt(sourceNodeId)
         .writeInt(targetNodeId)
         .writeLong(topologyVersion)
-        .writeInt(groupId);
+        .writeInt(groupId).writeBoolean(acceptsPlan);
   }
 }

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.security.AuthenticateRequest;
@@ -31,6 +32,9 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   private final @Nullable ClientListener relayListener;
   private @Nullable PeerHello hello;
   private boolean hasDeliveredMessage;
+
+  /** The restore generation of the source's topology, or of the last plan that it was sent. */
+  private long sourceGeneration;
 
   PeerReceiver(
       int nodeId,
@@ -81,7 +85,24 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
     if (isBootstrappedInto(source.clusterId())
         && !(type == PeerFrameType.BROKER_MESSAGE && source.isOfOtherGroup(handler.getGroupId()))) {
       hasDeliveredMessage = true;
+      sendPlanOfLaterGeneration(context, source);
       callHandler(context, () -> handler.handlePeerMessage(type, source.sourceNodeId(), message));
+    }
+  }
+
+  /**
+   * After a promotion or restore, replies to the source's node id may go to its replacement. With
+   * the new addresses, two such nodes no longer reach each other, and cannot elect a second leader.
+   * Each message is checked, because a paused node keeps its connection.
+   */
+  private void sendPlanOfLaterGeneration(ChannelHandlerContext context, PeerHello source) {
+    if (source.acceptsPlan() && !RemoteNodeIds.isRemote(source.sourceNodeId())) {
+      BootstrapPlan plan = Objects.requireNonNull(handler.getPlan());
+      long generation = RestoreGeneration.getGeneration(plan.topology().version());
+      if (generation > sourceGeneration) {
+        sourceGeneration = generation;
+        PeerFrameType.PLAN.sendFrame(context.channel(), plan);
+      }
     }
   }
 
@@ -109,6 +130,7 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
       PeerFrameType.PLAN_REQUEST.sendFrame(context.channel(), Unpooled.EMPTY_BUFFER);
     }
     hello = newHello;
+    sourceGeneration = RestoreGeneration.getGeneration(newHello.topologyVersion());
   }
 
   /** Returns false on a node without a cluster, and throws on a node of another cluster. */

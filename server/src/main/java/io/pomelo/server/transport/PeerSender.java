@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.concurrent.Future;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
@@ -147,7 +148,8 @@ final class PeerSender {
                 : sourceNodeId,
             RemoteNodeIds.toLocalId(target.nodeId()),
             plan.topology().version(),
-            handler.getGroupId()));
+            handler.getGroupId(),
+ /* acceptsPlan= */ true));
     queuedMessages.forEach(message -> message.type().sendFrame(newChannel, message.content()));
     // A failed write closes the channel inside sendMessage, so the replica is told in a later task.
     newChannel
@@ -182,6 +184,10 @@ final class PeerSender {
       PeerFrameType type = PeerFrameType.readType(frame);
       switch (type) {
         case PLAN_REQUEST -> replicaThread.execute(this::sendPlan);
+        case PLAN -> {
+          BootstrapPlan plan = BootstrapPlan.decode(frame);
+          replicaThread.execute(() -> acceptPlan(plan));
+        }
         case REJECTION -> logRejection(Wire.readString(frame));
         default -> throw Wire.newMalformedException("unexpected peer frame " + type);
       }
@@ -193,6 +199,14 @@ final class PeerSender {
         logRejection(Failures.describeFailure(failure));
       }
       var _ = context.close();
+    }
+
+    private void acceptPlan(BootstrapPlan plan) {
+      try {
+        handler.acceptPlan(plan);
+      } catch (PomeloException e) {
+        logRejection(Failures.describeFailure(e));
+      }
     }
 
     private void sendPlan() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ProducerOptions;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.server.config.HostPort;
 import java.io.IOException;
@@ -26,7 +25,6 @@ class SupersededNodesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "promotion-lost-nodes-elect-second-leader", message = "leader of a lost node")
   void lostNodesKeepNoLeaderAndAreReported() throws IOException {
     promoteSurvivor();
     long topologyVersion = cluster.fetchView(2).plan().topology().version();

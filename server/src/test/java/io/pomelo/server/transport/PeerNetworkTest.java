@@ -209,6 +209,31 @@ class PeerNetworkTest {
   }
 
   @Test
+  void givesThePlanOfALaterGenerationToAConnectedNode() throws IOException {
+    Peer sender = new Peer(0, clusterPlan);
+    Peer receiver = new Peer(1, clusterPlan);
+    sendUntilReceived(sender, receiver);
+
+    receiver.plan = clusterPlan.relocateNodes(List.of(), /* wallTimeMs= */ 1_000_000);
+    sender.sendMessage(PeerFrameType.BROKER_MESSAGE, 1);
+
+    await().until(() -> sender.plan.equals(receiver.plan));
+  }
+
+  @Test
+  void givesNoPlanToANodeThatWouldDisconnect() throws IOException {
+    new Peer(1, clusterPlan.relocateNodes(List.of(), /* wallTimeMs= */ 1_000_000));
+    try (FrameSocket socket = new FrameSocket(getAddress(1))) {
+      socket.writeBytes(encodeHelloAndMessage(new PeerHello(clusterPlan.clusterId(), 0, 1, 1)));
+      socket.writeBytes(ByteBufUtil.getBytes(Unpooled.buffer().writeInt(1).writeByte(255)));
+
+      assertThat(PeerFrameType.readType(socket.readFrame().skipBytes(Integer.BYTES)))
+          .as("the first reply, which is that to the unknown frame")
+          .isEqualTo(PeerFrameType.REJECTION);
+    }
+  }
+
+  @Test
   void rejectsAnInvalidHelloWithItsCause() throws IOException {
     Peer receiver = new Peer(1, clusterPlan);
 
