@@ -143,6 +143,8 @@ final class RaftNode implements RoleTransitions {
       } else if (message instanceof AppendRequest || message instanceof VoteRequest) {
         messenger.sendMessage(sender.nodeId(), Notification.STALE_TERM);
       }
+    } else if (message instanceof VoteRequest && !group.isStandby()) {
+      restoreDetector.queryUnknownCandidate(sender.nodeId());
     }
   }
 

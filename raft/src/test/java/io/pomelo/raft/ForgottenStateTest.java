@@ -7,6 +7,7 @@ import io.pomelo.raft.message.VoteResponse;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
 import io.pomelo.storage.log.LogPoint;
+import io.pomelo.raft.config.RaftTimeouts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,32 @@ class ForgottenStateTest extends ThreeNodeTestBase {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void nodeRolledBackToBeforeAReplacementAsksTheNewMember(long seed) throws IOException {
+    List<SimulatedNode<CheckedMachine>> members = rollBackToBeforeReplacement(seed);
+
+    follower.start();
+
+    fixture.assertNoLeaderFor(5000);
+    leader.start();
+    fixture.assertConvergence(members);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void nodeRolledBackToBeforeAReplacementElectsNoLeaderWithTheFormerVoter(long seed) throws IOException {
+    List<SimulatedNode<CheckedMachine>> members = rollBackToBeforeReplacement(seed);
+    // The successor has noticed the leader's failure, and campaigns.
+    group.runFor(RaftTimeouts.MAX_ELECTION_MS);
+
+    follower.start();
+    otherFollower.start();
+
+    fixture.assertNoLeaderFor(5000);
+    leader.start();
+    fixture.assertConvergence(members);
+  }
+
+  /** Returns the members, of which the leader and the follower are down. */
+  private List<SimulatedNode<CheckedMachine>> rollBackToBeforeReplacement(long seed) throws IOException {
     startGroup(seed);
     SimulatedNode.DiskImage image = follower.copyDisk();
     otherFollower.kill();
@@ -34,13 +61,9 @@ class ForgottenStateTest extends ThreeNodeTestBase {
     leader.kill();
     follower.restoreDisk(image, /* isInPlace= */ true);
 
-    follower.start();
     group.getNetwork().clearFaults();
     successor.setPaused(false);
-
-    fixture.assertNoLeaderFor(5000);
-    leader.start();
-    fixture.assertConvergence(members);
+    return members;
   }
 
   @Test

@@ -97,6 +97,16 @@ public final class RestoreDetector {
     return hasAnswered;
   }
 
+  /**
+   * Includes a candidate in the startup check although a rolled-back membership does not name it.
+   * Afterward, a former voter could elect this replica before the candidate's list has arrived.
+   */
+  public void queryUnknownCandidate(int candidateId) {
+    if (!group.getPeerIds().contains(candidateId)) {
+      checkCandidate(candidateId);
+    }
+  }
+
   void queryPeers(Collection<Integer> peerIds) {
     sendUpdates(peerIds, /* isResponseRequired= */ true);
   }
