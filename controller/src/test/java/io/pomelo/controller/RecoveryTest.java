@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.ShardMove;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.move.MoveReport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +85,32 @@ class RecoveryTest {
 
     assertThatThrownBy(() -> fixture.createTopic("orders", 1))
         .hasMessageContaining("waits for the metadata of groups [1]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void promotedControllerKeepsAGroupAndASpareThatOnlyThePlanLists(boolean hasNewAddresses) {
+    ControllerFixture lost = new ControllerFixture(1);
+    lost.addGroup(1);
+    Topology added = lost.getMetadata().getTopology();
+    NodeMetadata spare = new NodeMetadata(9, NodeMetadata.NO_GROUP, "spare:7400", "spare:7401");
+    Topology planned =
+        new Topology(
+            hasNewAddresses ? RestoreGeneration.getFirstValue(1) : added.version() + 1,
+            Stream.concat(added.nodes().stream(), Stream.of(spare)).toList(),
+            added.groups(),
+            added.controllerNodeIds());
+    fixture.log.setRestoreGeneration(2);
+    fixture.recoverMetadata(planned);
+    fixture.synchronizeGroup(0, 1);
+    fixture.synchronizeGroup(1, 1);
+
+    fixture.recoverMetadata(planned);
+
+    Topology published = fixture.getMetadata().getTopology();
+    assertThat(RestoreGeneration.getGeneration(published.version())).isEqualTo(2);
+    assertThat(published.groups()).isEqualTo(planned.groups());
+    assertThat(published.nodes()).isEqualTo(planned.nodes());
   }
 
   @Test

@@ -21,6 +21,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.metadata.AddGroupRequest;
+import io.pomelo.protocol.metadata.AddSpareRequest;
+import io.pomelo.protocol.metadata.GroupMetadata;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -203,6 +208,38 @@ public final class MetadataRecovery {
                   metadata.getVersion(),
                   CatalogStep.Action.BEGIN_GENERATION,
                   List.of((int) (generation >>> Short.SIZE), (int) (generation & 0xffff))));
+    }
+    if (isPending()
+        && topology.version() > metadata.getTopology().version()
+        && log.getFormatVersion() >= FormatVersion.V4) {
+      proposeLostRegistrations(topology, metadata, generation);
+    }
+  }
+
+  /**
+   * Registers the groups and spares again that only the nodes' plans list. A group that has
+   * reported without being ahead has applied no metadata since its addition, and so has no queues.
+   */
+  private void proposeLostRegistrations(
+      Topology topology, ClusterMetadata metadata, long generation) {
+    for (GroupMetadata group : topology.groups()) {
+      if (metadata.getTopology().findGroup(group.groupId()) == null
+          && versionsByGroupId.containsKey(group.groupId())) {
+        List<NodeMetadata> nodes = topology.listGroupNodes(group.groupId());
+        proposalPosition =
+            proposer.proposeCommand(
+                FrameType.ADD_GROUP.getCode(),
+                new AddGroupRequest(
+                    new UUID(generation, nodes.getFirst().nodeId()), nodes, group.initialDirectoryIds()));
+      }
+    }
+    for (NodeMetadata spare : topology.listSpareNodes()) {
+      if (metadata.findNode(spare.nodeId()) == null) {
+        proposalPosition =
+            proposer.proposeCommand(
+                FrameType.ADD_SPARE.getCode(),
+                new AddSpareRequest(new UUID(generation, spare.nodeId()), spare));
+      }
     }
   }
 

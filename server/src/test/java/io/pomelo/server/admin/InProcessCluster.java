@@ -10,6 +10,8 @@ import io.pomelo.server.config.Setting;
 import io.pomelo.server.layout.ClusterLayout;
 import io.pomelo.server.layout.FreePorts;
 import io.pomelo.server.support.ConcurrentTasks;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +35,15 @@ public final class InProcessCluster implements AutoCloseable {
   /** Adds a group that owns no keys. */
   void addGroup() throws IOException {
     ClusterBootstrap.addGroups(NodeConnector.UNSECURED, listAddresses(), startGroups(1));
+  }
+
+  /** Adds a group in the controller only, and returns the plan that its nodes still lack. */
+  BootstrapPlan registerGroup() throws IOException {
+    List<NodeStatus> statuses = new ArrayList<>();
+    for (HostPort address : startGroups(1)) {
+      statuses.add(NodeConnector.UNSECURED.createClient(address).fetchStatus(false));
+    }
+    return NodeRegistration.registerNodes(NodeConnector.UNSECURED, fetchView(0).plan(), statuses);
   }
 
   /** Adds a spare. It does not restart when it gets a group, and so opens no replica. */

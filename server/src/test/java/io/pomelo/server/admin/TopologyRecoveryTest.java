@@ -56,6 +56,29 @@ class TopologyRecoveryTest {
     assertThat(awaitRestoredMetadata(2).getGroups()).hasSize(2);
   }
 
+  /** The group's nodes receive the plan only after the controller has lost its majority. */
+  @Test
+  void promotionKeepsGroupThatHasAppliedNoMetadata() throws IOException {
+    cluster.startCluster(1);
+    cluster.stopNode(2);
+    BootstrapPlan plan = cluster.registerGroup();
+    cluster.eraseNodes(0, 1);
+    for (int nodeId : List.of(3, 4, 5)) {
+      cluster.getNode(nodeId).client.sendPlan(plan);
+    }
+    cluster.startNode(2);
+
+    SurvivorPromotion.preparePromotion(
+            ClusterView.fetchView(NodeConnector.UNSECURED, cluster.listAddresses()),
+            List.of(0, ClusterView.CONTROLLER),
+            List.of())
+        .promoteSurvivors(InProcessCluster.TIMEOUT);
+
+    InProcessCluster.awaitAssertion(
+        () -> assertThat(awaitRestoredMetadata(3).getGroups()).hasSize(2));
+    assertThat(cluster.awaitHealth().plan().topology().groups()).hasSize(2);
+  }
+
   @Test
   @Timeout(300)
   void promotedClusterContinuesWithoutAGroupWhoseRemovalTheSurvivorHasMissed() throws Exception {
