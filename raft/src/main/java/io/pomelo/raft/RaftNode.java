@@ -130,7 +130,8 @@ final class RaftNode implements RoleTransitions {
       restoreDetector.handleUpdate(sender, update);
       logComparison.recordHistory(sender, update);
     } else if (restoreDetector.isStartupCheckDone() && !group.isStandby()) {
-      if (message instanceof VoteRequest request && supersededNodes.checkCandidate(sender, request)) {
+      if (message instanceof VoteRequest request
+          && supersededNodes.checkCandidate(sender, request)) {
         // Its node id may be the leader's, and the request would then end that leadership.
         return;
       }

@@ -81,7 +81,9 @@ final class ReplicaDiagnosis {
     logComparison
         .describeDivergence()
         .ifPresent(description -> addIssue(HealthCause.LOG_DIVERGED, description));
-    supersededNodes.describeNodes().forEach(description -> addIssue(HealthCause.LOG_DIVERGED, description));
+    supersededNodes
+        .describeNodes()
+        .forEach(description -> addIssue(HealthCause.LOG_DIVERGED, description));
     witnessedCommits
         .describeRecentLoss()
         .ifPresent(description -> addIssue(HealthCause.DATA_LOST, description));

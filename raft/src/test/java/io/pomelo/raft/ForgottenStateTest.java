@@ -2,12 +2,12 @@ package io.pomelo.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.message.VoteRequest;
 import io.pomelo.raft.message.VoteResponse;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
 import io.pomelo.storage.log.LogPoint;
-import io.pomelo.raft.config.RaftTimeouts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +31,8 @@ class ForgottenStateTest extends ThreeNodeTestBase {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void nodeRolledBackToBeforeAReplacementElectsNoLeaderWithTheFormerVoter(long seed) throws IOException {
+  void nodeRolledBackToBeforeAReplacementElectsNoLeaderWithTheFormerVoter(long seed)
+      throws IOException {
     List<SimulatedNode<CheckedMachine>> members = rollBackToBeforeReplacement(seed);
     // The successor has noticed the leader's failure, and campaigns.
     group.runFor(RaftTimeouts.MAX_ELECTION_MS);
@@ -45,7 +46,8 @@ class ForgottenStateTest extends ThreeNodeTestBase {
   }
 
   /** Returns the members, of which the leader and the follower are down. */
-  private List<SimulatedNode<CheckedMachine>> rollBackToBeforeReplacement(long seed) throws IOException {
+  private List<SimulatedNode<CheckedMachine>> rollBackToBeforeReplacement(long seed)
+      throws IOException {
     startGroup(seed);
     SimulatedNode.DiskImage image = follower.copyDisk();
     otherFollower.kill();

@@ -3,13 +3,17 @@ package io.pomelo.controller.metadata;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.metadata.AddGroupRequest;
+import io.pomelo.protocol.metadata.AddSpareRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
+import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
@@ -22,10 +26,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
-import io.pomelo.protocol.FormatVersion;
-import io.pomelo.protocol.metadata.AddGroupRequest;
-import io.pomelo.protocol.metadata.AddSpareRequest;
-import io.pomelo.protocol.metadata.GroupMetadata;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -230,7 +230,9 @@ public final class MetadataRecovery {
             proposer.proposeCommand(
                 FrameType.ADD_GROUP.getCode(),
                 new AddGroupRequest(
-                    new UUID(generation, nodes.getFirst().nodeId()), nodes, group.initialDirectoryIds()));
+                    new UUID(generation, nodes.getFirst().nodeId()),
+                    nodes,
+                    group.initialDirectoryIds()));
       }
     }
     for (NodeMetadata spare : topology.listSpareNodes()) {

@@ -14,7 +14,12 @@ import java.util.UUID;
  * @param acceptsPlan whether the source takes a PLAN in reply; release 0.4.0 would disconnect
  */
 record PeerHello(
-    UUID clusterId, int sourceNodeId, int targetNodeId, long topologyVersion, int groupId, boolean acceptsPlan)
+    UUID clusterId,
+    int sourceNodeId,
+    int targetNodeId,
+    long topologyVersion,
+    int groupId,
+    boolean acceptsPlan)
     implements Encodable {
   private static final int VERSION = 1;
 
@@ -22,7 +27,13 @@ record PeerHello(
   private static final int UNKNOWN_GROUP = -1;
 
   PeerHello(UUID clusterId, int sourceNodeId, int targetNodeId, long topologyVersion) {
-    this(clusterId, sourceNodeId, targetNodeId, topologyVersion, UNKNOWN_GROUP, /* acceptsPlan= */ false);
+    this(
+        clusterId,
+        sourceNodeId,
+        targetNodeId,
+        topologyVersion,
+        UNKNOWN_GROUP,
+        /* acceptsPlan= */ false);
   }
 
   boolean isOfOtherGroup(int localGroupId) {
@@ -42,7 +53,7 @@ record PeerHello(
         source.readInt(),
         source.readLong(),
         source.isReadable() ? source.readInt() : UNKNOWN_GROUP,
- source.isReadable() && source.readBoolean());
+        source.isReadable() && source.readBoolean());
   }
 
   @Override
@@ -53,6 +64,7 @@ record PeerHello(
         .writeInt(sourceNodeId)
         .writeInt(targetNodeId)
         .writeLong(topologyVersion)
-        .writeInt(groupId).writeBoolean(acceptsPlan);
+        .writeInt(groupId)
+        .writeBoolean(acceptsPlan);
   }
 }

@@ -149,7 +149,7 @@ final class PeerSender {
             RemoteNodeIds.toLocalId(target.nodeId()),
             plan.topology().version(),
             handler.getGroupId(),
- /* acceptsPlan= */ true));
+            /* acceptsPlan= */ true));
     queuedMessages.forEach(message -> message.type().sendFrame(newChannel, message.content()));
     // A failed write closes the channel inside sendMessage, so the replica is told in a later task.
     newChannel

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.PomeloClient;
 import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.layout.ClusterLayout;
 import io.pomelo.server.layout.FreePorts;
 import io.pomelo.server.support.ConcurrentTasks;
-import io.pomelo.protocol.node.BootstrapPlan;
-import io.pomelo.protocol.node.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
