@@ -9,9 +9,16 @@ import io.pomelo.storage.staging.StagingLimits;
  * @param memoryBudgetBytes the whole node's budget, of which the broker uses the shares below
  * @param diskBudgetBytes for the log, the indexes and the schedule queues together
  * @param copiesTimerBodies see {@link StagingLimits#isCopyEnabled}
+ * @param minLinkCount how many segments compaction links however few of their records are live. It
+ *     only wastes space, and lets the simulator's small, padded logs reach the linked files: see
+ *     journal/log-holes.md
  */
 public record BrokerOptions(
-    long memoryBudgetBytes, long diskBudgetBytes, boolean copiesTimerBodies) {
+    long memoryBudgetBytes, long diskBudgetBytes, boolean copiesTimerBodies, int minLinkCount) {
+  public BrokerOptions(long memoryBudgetBytes, long diskBudgetBytes, boolean copiesTimerBodies) {
+    this(memoryBudgetBytes, diskBudgetBytes, copiesTimerBodies, /* minLinkCount= */ 0);
+  }
+
   public BrokerOptions(long memoryBudgetBytes, long diskBudgetBytes) {
     this(memoryBudgetBytes, diskBudgetBytes, /* copiesTimerBodies= */ true);
   }

@@ -11,6 +11,7 @@ import io.pomelo.protocol.record.RecordContent;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.MemoryFileSystem;
 import io.pomelo.storage.file.OpenMode;
+import io.pomelo.storage.log.LinkedSegment;
 import io.pomelo.storage.log.ReferenceChecksum;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class CompactedFileFuzzTest {
   private static final Path FILE = FileMutator.DIRECTORY.resolve("0.records");
-  private static final List<CompactedFileReader.RecordRequest> REQUESTS = new ArrayList<>();
+  private static final List<LinkedSegment.RecordRequest> REQUESTS = new ArrayList<>();
   private static final ByteBuf RECORDS = Unpooled.buffer();
   private static CompactedFile description;
   private static FileMutator mutator;
@@ -37,7 +38,7 @@ class CompactedFileFuzzTest {
         RecordContent record = new RecordContent("key", "", Map.of(), new byte[REQUESTS.size()]);
         long position = 1000L * REQUESTS.size();
         REQUESTS.add(
-            new CompactedFileReader.RecordRequest(
+            new LinkedSegment.RecordRequest(
                 position, record.getRecordSize(), ReferenceChecksum.NONE, RECORDS.writerIndex()));
         page.addRange(position, record.getRecordSize());
         record.writeRecord(RECORDS, 0, 0, MessageRecord.NOT_DELAYED, 0);

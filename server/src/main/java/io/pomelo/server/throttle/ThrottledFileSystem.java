@@ -46,6 +46,16 @@ record ThrottledFileSystem(FileSystem delegate, DiskThrottle throttle) implement
   }
 
   @Override
+  public void createLink(Path link, Path file) throws IOException {
+    delegate.createLink(link, file);
+  }
+
+  @Override
+  public int countLinks(Path file) throws IOException {
+    return delegate.countLinks(file);
+  }
+
+  @Override
   public void delete(Path path) throws IOException {
     delegate.delete(path);
   }

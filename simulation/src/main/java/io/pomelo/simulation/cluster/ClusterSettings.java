@@ -65,7 +65,11 @@ public record ClusterSettings(
         random.nextLogUniform(200 * Kernel.MICROSECOND, 10 * Kernel.MILLISECOND),
         random.nextLogUniform(4 * KIBIBYTE, MEBIBYTE),
         new ReplicaLimits(
-            new BrokerOptions(random.nextLogUniform(MEBIBYTE, 4 * MEBIBYTE), diskBytes),
+            new BrokerOptions(
+                random.nextLogUniform(MEBIBYTE, 4 * MEBIBYTE),
+                diskBytes,
+                /* copiesTimerBodies= */ true,
+                /* minLinkCount= */ (int) (diskBytes % 4) * 2),
             drawReplicaOptions(random, diskBytes),
             drawReplicaOptions(random, 512 * KIBIBYTE)));
   }

@@ -299,6 +299,12 @@ public final class Disk {
     if (operation == Operation.RENAME && path.endsWith(".log")) {
       return RecoveryPath.SEGMENT_RECYCLED;
     }
+    if (operation == Operation.READ && path.endsWith(".segment")) {
+      return RecoveryPath.LINKED_SEGMENT_READ;
+    }
+    if (operation == Operation.WRITE && path.endsWith(".segment")) {
+      return RecoveryPath.LINKED_SEGMENT_RECEIVED;
+    }
     if (operation == Operation.WRITE && path.endsWith(".queue")) {
       return path.contains("/index/")
           ? RecoveryPath.INDEX_FILE_WRITTEN

@@ -2,13 +2,17 @@ package io.pomelo.storage.compaction;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.FileFormat;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
+import io.pomelo.storage.log.LinkedSegment;
+import io.pomelo.storage.log.LinkedSegment.RecordRequest;
 import io.pomelo.storage.log.LogRangeException;
 import io.pomelo.storage.log.ReferenceChecksum;
+import io.pomelo.storage.log.SegmentLayout;
 import io.pomelo.storage.repair.ScrubResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,9 +25,6 @@ import java.util.stream.Stream;
 
 /** Finds, reads and verifies records in one {@link CompactedFile}. Methods block. */
 public final class CompactedFileReader {
-  /** Asks for the record at {@code position} to be copied to {@code targetOffset}. */
-  record RecordRequest(long position, int size, int checksum, int targetOffset) {}
-
   private interface ReadTask {
     void run(CompactedFileReader reader) throws IOException;
   }
@@ -120,6 +121,12 @@ public final class CompactedFileReader {
 
   /** Verifies a whole file whose {@link CompactedFile} is unknown, page by page. */
   public static void verifyChecksums(FileSystem fileSystem, Path path) throws IOException {
+    SegmentLayout layout = CompactedFile.parseLayout(path);
+    if (layout != null) {
+      new LinkedSegment(fileSystem, path, layout, UnpooledByteBufAllocator.DEFAULT)
+          .verifyChecksums();
+      return;
+    }
     try (FileHandle handle = fileSystem.open(path, OpenMode.READ)) {
       long offset = 0;
       while (CompactedFile.DIRECTORY_FORMAT.findDamage(fileSystem, path, offset).isPresent()) {
@@ -133,7 +140,8 @@ public final class CompactedFileReader {
   }
 
   public static boolean isCompactedFile(Path path) {
-    return path.toString().endsWith(CompactedFile.NAME_SUFFIX);
+    return path.toString().endsWith(CompactedFile.NAME_SUFFIX)
+        || CompactedFile.parseLayout(path) != null;
   }
 
   private void verifyPage(long pageOffset, int pageSize) throws IOException {

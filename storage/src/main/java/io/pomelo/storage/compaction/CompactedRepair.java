@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.log.LinkedSegment;
 import io.pomelo.storage.log.LogEntry;
 import io.pomelo.storage.repair.DamageQueue;
 import io.pomelo.storage.repair.DataCopy;
@@ -81,9 +82,12 @@ final class CompactedRepair implements RepairableStore {
     Runnable unpinFile = store.pinFiles(List.of(file));
     executors.supplyIo(
         executors.coldRead(),
-        () ->
-            CompactedFileReader.verifyPages(
-                fileSystem, store.resolveFile(file.fileId()), file, cursor),
+        () -> {
+          LinkedSegment segment = store.openSegment(file);
+          return segment == null
+              ? CompactedFileReader.verifyPages(fileSystem, store.resolveFile(file), file, cursor)
+              : segment.verifyFrom(cursor);
+        },
         result -> {
           unpinFile.run();
           result.failures().forEach(store::reportDamage);

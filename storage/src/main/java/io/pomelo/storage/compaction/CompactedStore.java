@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.WriteQueue;
 import io.pomelo.storage.checkpoint.Checkpoint;
@@ -12,7 +13,9 @@ import io.pomelo.storage.checkpoint.CheckpointStore;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
+import io.pomelo.storage.log.LinkedSegment;
 import io.pomelo.storage.log.RecordReader;
+import io.pomelo.storage.log.SegmentLayout;
 import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +30,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +46,7 @@ public final class CompactedStore {
 
   private final FileSystem fileSystem;
   private final Path directory;
+  private final ByteBufAllocator allocator;
   private final WriteQueue writes;
   private final RecordReader recordReader;
   private final CompactedRepair repair;
@@ -56,6 +62,7 @@ public final class CompactedStore {
   private long boundary;
   private long checkpointPosition;
   private long olderCheckpointPosition;
+  private long minLinkPosition;
   private long nextFileId;
   private long diskBytes;
   private long writtenBytes;
@@ -79,6 +86,7 @@ public final class CompactedStore {
       ByteBufAllocator allocator)
       throws IOException {
     this.fileSystem = fileSystem;
+    this.allocator = allocator;
     directory = stateDirectory.resolve("compacted");
     writes = new WriteQueue(executors, executors.background());
     CompactionSection section = CompactionSection.readFrom(checkpoint);
@@ -167,9 +175,7 @@ public final class CompactedStore {
     builder.addSection(
         CompactionSection.NAME,
         references -> {
-          section
-              .files()
-              .forEach(file -> references.addFile(resolveFile(file.fileId()), file.length()));
+          section.files().forEach(file -> references.addFile(resolveFile(file), file.length()));
           ByteBuf content = Unpooled.buffer();
           section.encode(content);
           return content;
@@ -208,7 +214,7 @@ public final class CompactedStore {
 
   void reportDamage(CorruptionException failure) {
     filesByPosition.values().stream()
-        .filter(file -> resolveFile(file.fileId()).equals(failure.getFile()))
+        .filter(file -> resolveFile(file).equals(failure.getFile()))
         .forEach(damagedFiles::add);
   }
 
@@ -217,8 +223,55 @@ public final class CompactedStore {
   }
 
   /** May be called on any thread. */
-  Path resolveFile(long fileId) {
-    return directory.resolve(CompactedFile.formatName(fileId));
+  Path resolveFile(CompactedFile file) {
+    return directory.resolve(file.getName());
+  }
+
+  /**
+   * Returns null unless {@code file} is linked. It does no I/O, and may be called on any thread.
+   */
+  @Nullable LinkedSegment openSegment(CompactedFile file) {
+    SegmentLayout layout = file.segment();
+    return layout == null
+        ? null
+        : new LinkedSegment(fileSystem, resolveFile(file), layout, allocator);
+  }
+
+  /** Returns the position below which segments are copied, because a link has failed. */
+  long getMinLinkPosition() {
+    return Math.max(boundary, minLinkPosition);
+  }
+
+  void preventLinksBelow(long position) {
+    minLinkPosition = Math.max(minLinkPosition, position);
+  }
+
+  /**
+   * Durably creates the linked {@code file} in the background. {@code onFinished} receives null, or
+   * the reason why the file must be deleted.
+   */
+  void linkFile(CompactedFile file, Path segmentFile, Consumer<@Nullable IOException> onFinished) {
+    AtomicReference<@Nullable IOException> failure = new AtomicReference<>();
+    Path link = resolveFile(file);
+    submitWrite(
+        () -> {
+          // The task is repeated after a lack of space.
+          fileSystem.delete(link);
+          try {
+            fileSystem.createLink(link, segmentFile);
+            // Only this count keeps the log from reusing the file.
+            if (fileSystem.countLinks(segmentFile) < 2) {
+              throw new IOException("the file system reports no second link to " + segmentFile);
+            }
+          } catch (DiskFullException e) {
+            throw e;
+          } catch (IOException e) {
+            failure.set(e);
+            return;
+          }
+          fileSystem.syncDirectory(directory);
+        },
+        () -> onFinished.accept(failure.get()));
   }
 
   long allocateFileId() {
@@ -243,7 +296,9 @@ public final class CompactedStore {
     writtenBytes += content.readableBytes();
     submitWrite(
         () -> {
-          try (FileHandle handle = fileSystem.open(resolveFile(fileId), OpenMode.WRITE)) {
+          try (FileHandle handle =
+              fileSystem.open(
+                  directory.resolve(CompactedFile.formatName(fileId)), OpenMode.WRITE)) {
             handle.writeFully(content.nioBuffer(), offset);
             handle.sync();
           }
@@ -255,12 +310,15 @@ public final class CompactedStore {
   }
 
   /** The deletion need not be durable, because recovery repeats it. */
-  void deleteFile(long fileId) {
-    submitWrite(() -> fileSystem.delete(resolveFile(fileId)), () -> {});
+  void deleteFile(String name) {
+    submitWrite(() -> fileSystem.delete(directory.resolve(name)), () -> {});
   }
 
   /** Makes the durable {@code newFiles} the only source of the records in {@code range}. */
   void replaceRange(PositionRange range, List<CompactedFile> newFiles) {
+    if (range.start() > boundary) {
+      throw new IllegalArgumentException(range + " starts above the boundary " + boundary);
+    }
     Collection<CompactedFile> oldFiles =
         filesByPosition.subMap(range.start(), range.end()).values();
     diskBytes -= sumLengths(oldFiles);
@@ -284,7 +342,7 @@ public final class CompactedStore {
       if (!isDeletionPaused && !readCounts.containsKey(file)) {
         files.remove();
         retiredDiskBytes -= file.length();
-        deleteFile(file.fileId());
+        deleteFile(file.getName());
       }
     }
   }

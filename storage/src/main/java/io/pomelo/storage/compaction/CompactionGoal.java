@@ -1,5 +1,7 @@
 package io.pomelo.storage.compaction;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What one pass should achieve, and may spend.
  *
@@ -9,9 +11,11 @@ package io.pomelo.storage.compaction;
  * @param endPosition the highest new boundary. Every command below it has been applied
  * @param copyCost the bytes that copying one live byte must free
  * @param minFreedBytes the least gain for which the boundary moves
- * @param maxCopiedBytes bounds the disk space of the pass
+ * @param maxCopiedBytes bounds the disk space of the pass. A link counts too, because a snapshot of
+ *     the state before the log's deletion has the segment twice
  * @param maxCopiedRecords bounds the memory of the pass
  * @param fileBytes the size at which a new file ends
+ * @param links null if all live records are copied
  */
 public record CompactionGoal(
     long startPosition,
@@ -21,4 +25,28 @@ public record CompactionGoal(
     long minFreedBytes,
     long maxCopiedBytes,
     long maxCopiedRecords,
-    long fileBytes) {}
+    long fileBytes,
+    @Nullable LinkOptions links) {
+
+  /** Creates a goal without links. */
+  public CompactionGoal(
+      long startPosition,
+      long requiredPosition,
+      long endPosition,
+      double copyCost,
+      long minFreedBytes,
+      long maxCopiedBytes,
+      long maxCopiedRecords,
+      long fileBytes) {
+    this(
+        startPosition,
+        requiredPosition,
+        endPosition,
+        copyCost,
+        minFreedBytes,
+        maxCopiedBytes,
+        maxCopiedRecords,
+        fileBytes,
+        null);
+  }
+}

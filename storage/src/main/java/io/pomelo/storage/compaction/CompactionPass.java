@@ -1,7 +1,9 @@
 package io.pomelo.storage.compaction;
 
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.log.LogRangeException;
+import io.pomelo.storage.log.SegmentSource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +15,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One compaction, on the replica thread. A first scan of the references counts live bytes, from
  * which ranges are selected. A second scan collects the references into those ranges, which are
- * then copied one by one. If a large prefix takes several passes, only the first one counts.
+ * then copied one by one. If a large prefix takes several passes, only the first one counts. A pass
+ * that only links segments and drops dead ranges needs no second scan.
  *
  * <p>A record without a reference never gets one again, so the result stays valid while apply
  * continues.
@@ -39,6 +42,7 @@ public final class CompactionPass {
   private Phase phase = Phase.COUNTING;
   private ReferenceScan scan;
   private @Nullable Runnable nextBatch;
+  private int linkCount;
 
   /**
    * {@code scanFactory} returns a scan that includes all references below a position. If {@code
@@ -63,7 +67,12 @@ public final class CompactionPass {
       scan = planCopies(planner.selectNextRanges(goal));
     } else {
       planner =
-          new CompactionPlanner(goal, store.getBoundary(), store.listFiles(), store::isDamaged);
+          new CompactionPlanner(
+              goal,
+              store.getBoundary(),
+              store.getMinLinkPosition(),
+              store.listFiles(),
+              store::isDamaged);
       scan = scanFactory.apply(goal.endPosition());
     }
   }
@@ -105,14 +114,30 @@ public final class CompactionPass {
 
   /** Returns the scan that collects the references into {@code ranges}. */
   private ReferenceScan planCopies(List<PositionRange> ranges) {
-    ranges.forEach(
-        range ->
-            copies.add(
-                new RangeCopy(
-                    store, range, goal.fileBytes(), batch -> nextBatch = batch, this::finishCopy)));
+    ranges.forEach(range -> copies.add(createCopy(range)));
     rangeStarts = ranges.stream().mapToLong(PositionRange::start).toArray();
     phase = Phase.COLLECTING;
-    return scanFactory.apply(ranges.getLast().end());
+    return planner.needsReferences()
+        ? scanFactory.apply(ranges.getLast().end())
+        : _ -> ScanStatus.COMPLETE;
+  }
+
+  private RangeCopy createCopy(PositionRange range) {
+    LinkOptions links = goal.links();
+    SegmentSource source = links != null && planner.isLinked(range) ? links.source() : null;
+    RangeCopy copy =
+        new RangeCopy(
+            store, range, goal.fileBytes(), source, batch -> nextBatch = batch, this::finishCopy);
+    LinkCandidates.SpanningRecord last = source == null ? null : planner.findSpanningRecord(range);
+    if (last != null) {
+      copy.addReference(last.position(), last.size(), last.checksum());
+    }
+    return copy;
+  }
+
+  /** Returns the number of segments that this pass has linked so far. */
+  public int getLinkCount() {
+    return linkCount;
   }
 
   private void collectReference(long position, int size, int checksum) {
@@ -125,18 +150,30 @@ public final class CompactionPass {
   private void startNextCopy() {
     phase = copies.isEmpty() ? Phase.FINISHED : Phase.COPYING;
     if (phase == Phase.COPYING) {
-      copies.removeFirst().startCopy(executors);
+      copies.getFirst().startCopy(executors);
     }
   }
 
   private void finishCopy(@Nullable IOException failure) {
-    if (failure instanceof LogRangeException) {
+    RangeCopy copy = copies.removeFirst();
+    if (failure == null) {
+      linkCount += copy.isLink() ? 1 : 0;
+    } else if (failure instanceof LogRangeException) {
       // The records expired during the pass, and their segments were deleted.
       LOGGER.info("Compaction leaves a range unchanged: {}", failure.getMessage());
-    } else if (failure != null) {
+    } else if (copy.isLink()) {
+      LOGGER.warn("Compaction will copy a segment that it cannot link: {}", failure.toString());
+      // Damage concerns one segment. Any other cause, such as a lack of hard links, would recur.
+      store.preventLinksBelow(
+          failure instanceof CorruptionException ? copy.getRange().end() : goal.endPosition());
+    } else {
       LOGGER.warn(
           "Compaction leaves a range unchanged, because a live record is unreadable: {}",
           failure.getMessage());
+    }
+    if (copy.getRange().end() > store.getBoundary()) {
+      // The boundary cannot pass a range of the log that has failed.
+      copies.clear();
     }
     startNextCopy();
   }

@@ -2,13 +2,17 @@ package io.pomelo.storage.compaction;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the live records of each <i>region</i>, and selects the ranges that are worth copying. The
- * regions are the compacted files, followed by equal parts of the log. The counts affect only cost,
- * never what is kept.
+ * regions are the compacted files, followed by equal parts of the log. A segment that is not worth
+ * copying is linked if possible, and then costs and frees nothing.
  */
 final class CompactionPlanner implements ReferenceScan.Visitor {
   private static final int LOG_REGIONS_PER_FILE = 4;
@@ -26,11 +30,20 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   private final long[] filePositions;
   private final long logRegionBytes;
 
+  /**
+   * Where the first log region would start if it were whole. With links, a segment starts there.
+   */
+  private final long originPosition;
+
+  private final LinkCandidates candidates;
+  private final int linkedFileCount;
+
   // Indexed by region.
   private final long[] liveBytes;
   private final int[] liveCounts;
 
   private final List<PositionRange> ranges = new ArrayList<>();
+  private final Set<PositionRange> linkedRanges = new HashSet<>();
   private CompactionGoal limits;
   private long copiedBytes;
   private long copiedRecords;
@@ -39,9 +52,23 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   private int nextRegion;
   private long targetPosition;
 
+  /** The cost at which the prefix was selected. */
+  private double prefixCopyCost = 1;
+
+  private boolean hasCheapPrefix;
+
   CompactionPlanner(
       CompactionGoal goal,
       long boundary,
+      List<CompactedFile> files,
+      Predicate<CompactedFile> isDamaged) {
+    this(goal, boundary, boundary, files, isDamaged);
+  }
+
+  CompactionPlanner(
+      CompactionGoal goal,
+      long boundary,
+      long minLinkPosition,
       List<CompactedFile> files,
       Predicate<CompactedFile> isDamaged) {
     this.goal = goal;
@@ -52,11 +79,15 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
     this.isDamaged = isDamaged;
     filePositions = files.stream().mapToLong(CompactedFile::firstPosition).toArray();
     logRegionBytes = goal.fileBytes() / LOG_REGIONS_PER_FILE;
+    originPosition =
+        goal.startPosition() - (goal.links() == null ? 0 : goal.startPosition() % goal.fileBytes());
+    candidates = new LinkCandidates(goal, originPosition, minLinkPosition);
+    linkedFileCount = (int) files.stream().filter(CompactedFile::isLinked).count();
     liveBytes =
         new long
             [files.size()
                 + Math.toIntExact(
-                    Math.ceilDiv(goal.endPosition() - goal.startPosition(), logRegionBytes))];
+                    Math.ceilDiv(goal.endPosition() - originPosition, logRegionBytes))];
     liveCounts = new int[liveBytes.length];
   }
 
@@ -65,10 +96,13 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
     if (position >= goal.endPosition()) {
       return;
     }
-    int region =
-        position >= goal.startPosition()
-            ? files.size() + (int) ((position - goal.startPosition()) / logRegionBytes)
-            : PositionMap.findFloorIndex(filePositions, filePositions.length, position);
+    int region;
+    if (position >= goal.startPosition()) {
+      region = files.size() + (int) ((position - originPosition) / logRegionBytes);
+      candidates.addReference(getSegmentIndex(region), position, size, checksum);
+    } else {
+      region = PositionMap.findFloorIndex(filePositions, filePositions.length, position);
+    }
     if (region >= 0) {
       liveBytes[region] += size;
       liveCounts[region]++;
@@ -77,6 +111,8 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
 
   /** Returns disjoint ranges in ascending order. Call it once, after all references. */
   List<PositionRange> selectRanges(CompactionPolicy policy) {
+    long bestBoundary = findCheapestBoundary();
+    hasCheapPrefix = bestBoundary > goal.startPosition() && prefixCopyCost >= 1;
     for (int first = 0; first < files.size(); first++) {
       int end = first;
       boolean hasSparseFile = false;
@@ -88,8 +124,23 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
       }
       first = end;
     }
-    selectLogPrefix(policy);
+    selectLogPrefix(bestBoundary, policy);
     return ranges;
+  }
+
+  /** Returns whether the selected {@code range} is one segment, which is to be linked. */
+  boolean isLinked(PositionRange range) {
+    return linkedRanges.contains(range);
+  }
+
+  LinkCandidates.@Nullable SpanningRecord findSpanningRecord(PositionRange linkedRange) {
+    return candidates.findSpanningRecord(
+        (int) ((linkedRange.start() - originPosition) / goal.fileBytes()));
+  }
+
+  /** Returns false if the count has found every record that the selected ranges must copy. */
+  boolean needsReferences() {
+    return linkedRanges.isEmpty() || copiedRecords > 0;
   }
 
   /** A damaged file counts as sparse, because copying repairs it. */
@@ -97,8 +148,51 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
     // Unlike the log, a file can be copied repeatedly, so each copy must shrink it by a fixed
     // share.
     double copyCost = Math.max(goal.copyCost(), 1.0 / 8);
+    if (files.get(region).isLinked()) {
+      if (liveBytes[region] > 0 && linkedFileCount <= getMinLinkCount()) {
+        return isDamaged.test(files.get(region));
+      }
+      // Files are selected first, and would otherwise use up the pass for a smaller gain.
+      copyCost = computeSegmentCopyCost(hasCheapPrefix ? 1 : goal.copyCost());
+    }
     return files.get(region).recordBytes() - liveBytes[region] >= liveBytes[region] * copyCost
         || isDamaged.test(files.get(region));
+  }
+
+  private double computeSegmentCopyCost(double copyCost) {
+    return Math.clamp(copyCost, goal.links() == null ? 0 : goal.links().minCopyCost(), 1);
+  }
+
+  private int getMinLinkCount() {
+    return goal.links() == null ? 0 : goal.links().minLinkCount();
+  }
+
+  private int getSegmentIndex(int region) {
+    return (region - files.size()) / LOG_REGIONS_PER_FILE;
+  }
+
+  private long countSegmentLiveBytes(int segmentIndex) {
+    int firstRegion = files.size() + segmentIndex * LOG_REGIONS_PER_FILE;
+    return Arrays.stream(liveBytes, firstRegion, firstRegion + LOG_REGIONS_PER_FILE).sum();
+  }
+
+  /** Returns whether the segment of a log region can be linked, and is not worth copying. */
+  private boolean isDense(int region, double copyCost) {
+    int index = getSegmentIndex(region);
+    if (!candidates.isLinkable(index)) {
+      return false;
+    }
+    long byteCount = countSegmentLiveBytes(index);
+    return goal.fileBytes() - byteCount < byteCount * computeSegmentCopyCost(copyCost);
+  }
+
+  private boolean shouldLink(int region) {
+    int index = getSegmentIndex(region);
+    return (region - files.size()) % LOG_REGIONS_PER_FILE == 0
+        && (isDense(region, prefixCopyCost)
+            || (linkedFileCount + linkedRanges.size() < getMinLinkCount()
+                && candidates.isLinkable(index)
+                && countSegmentLiveBytes(index) > 0));
   }
 
   private boolean isSmall(int region) {
@@ -124,11 +218,13 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   }
 
   /** A prefix that exceeds the limits takes several passes, of which the first may free nothing. */
-  private void selectLogPrefix(CompactionPolicy policy) {
+  private void selectLogPrefix(long bestBoundary, CompactionPolicy policy) {
     targetPosition = Math.min(goal.requiredPosition(), goal.endPosition());
-    long bestBoundary = findCheapestBoundary();
     if (bestBoundary > Math.max(targetPosition, goal.startPosition())
-        && policy.shouldCopyPrefix(bestBoundary, this::countLiveBytesBelow)) {
+        && policy.shouldCopyPrefix(
+            bestBoundary, position -> countLiveBytesBelow(position, _ -> true))) {
+      policy.onCopyPlanned(
+          countLiveBytesBelow(bestBoundary, region -> !isDense(region, prefixCopyCost)));
       targetPosition = bestBoundary;
     }
     selectLogRegions(boundary);
@@ -153,27 +249,50 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
     copiedBytes = 0;
     copiedRecords = 0;
     ranges.clear();
+    linkedRanges.clear();
     selectLogRegions(getLogPosition(nextRegion));
     return ranges;
   }
 
   private void selectLogRegions(long startPosition) {
+    long position = startPosition;
     int firstRegion = nextRegion;
-    while (getLogPosition(nextRegion) < targetPosition && tryReserve(nextRegion)) {
-      nextRegion++;
+    while (getLogPosition(nextRegion) < targetPosition) {
+      if (!shouldLink(nextRegion)) {
+        if (!tryReserve(nextRegion)) {
+          break;
+        }
+        nextRegion++;
+        continue;
+      }
+      int index = getSegmentIndex(nextRegion);
+      if (!tryReserveBytes(goal.fileBytes() + candidates.getSpanningBytes(index))) {
+        break;
+      }
+      PositionRange segment =
+          new PositionRange(
+              candidates.getBasePosition(index), candidates.getBasePosition(index + 1));
+      if (position < segment.start()) {
+        ranges.add(new PositionRange(position, segment.start()));
+      }
+      ranges.add(segment);
+      linkedRanges.add(segment);
+      position = segment.end();
+      nextRegion += LOG_REGIONS_PER_FILE;
+      firstRegion = nextRegion;
     }
     if (nextRegion > firstRegion) {
-      ranges.add(new PositionRange(startPosition, getLogPosition(nextRegion)));
+      ranges.add(new PositionRange(position, getLogPosition(nextRegion)));
     }
   }
 
   /** Includes the whole region that contains {@code position}. */
-  private long countLiveBytesBelow(long position) {
+  private long countLiveBytesBelow(long position, IntPredicate isRegionIncluded) {
     long byteCount = 0;
     for (int region = files.size();
         region < liveBytes.length && getLogPosition(region) < position;
         region++) {
-      byteCount += liveBytes[region];
+      byteCount += isRegionIncluded.test(region) ? liveBytes[region] : 0;
     }
     return byteCount;
   }
@@ -190,19 +309,25 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
     if (position == goal.startPosition()) {
       position = findBestBoundary(Math.max(1, goal.copyCost()), goal.minFreedBytes());
     }
-    return position > goal.startPosition()
-        ? position
-        : findBestBoundary(goal.copyCost(), goal.minFreedBytes());
+    if (position == goal.startPosition()) {
+      position = findBestBoundary(goal.copyCost(), goal.minFreedBytes());
+      prefixCopyCost = position > goal.startPosition() ? goal.copyCost() : 1;
+    }
+    return position;
   }
 
   private long findBestBoundary(double copyCost, long minFreedBytes) {
     long bestBoundary = goal.startPosition();
     double bestGain = 0;
     long prefixLiveBytes = 0;
+    long freedBytes = 0;
     for (int region = files.size(); region < liveBytes.length; region++) {
+      if (isDense(region, copyCost)) {
+        continue;
+      }
       prefixLiveBytes += liveBytes[region];
       long endPosition = getLogPosition(region + 1);
-      long freedBytes = endPosition - goal.startPosition() - prefixLiveBytes;
+      freedBytes += endPosition - getLogPosition(region) - liveBytes[region];
       double gain = freedBytes - prefixLiveBytes * copyCost;
       if (gain > bestGain && freedBytes >= minFreedBytes) {
         bestGain = gain;
@@ -213,20 +338,28 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   }
 
   private long getLogPosition(int region) {
-    return Math.min(
-        goal.endPosition(), goal.startPosition() + (region - files.size()) * logRegionBytes);
+    return Math.clamp(
+        originPosition + (region - files.size()) * logRegionBytes,
+        goal.startPosition(),
+        goal.endPosition());
   }
 
   /** The first region with live records always fits, so that every pass makes progress. */
   private boolean tryReserve(int region) {
-    if (copiedRecords > 0
-        && liveCounts[region] > 0
-        && (copiedBytes + liveBytes[region] > limits.maxCopiedBytes()
-            || copiedRecords + liveCounts[region] > limits.maxCopiedRecords())) {
+    if (liveCounts[region] > 0
+        && ((copiedRecords > 0 && copiedRecords + liveCounts[region] > limits.maxCopiedRecords())
+            || !tryReserveBytes(liveBytes[region]))) {
       return false;
     }
-    copiedBytes += liveBytes[region];
     copiedRecords += liveCounts[region];
+    return true;
+  }
+
+  private boolean tryReserveBytes(long byteCount) {
+    if (copiedBytes > 0 && copiedBytes + byteCount > limits.maxCopiedBytes()) {
+      return false;
+    }
+    copiedBytes += byteCount;
     return true;
   }
 }

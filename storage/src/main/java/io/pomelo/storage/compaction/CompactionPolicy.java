@@ -16,6 +16,9 @@ public interface CompactionPolicy {
     return true;
   }
 
+  /** Follows an agreement to copy a prefix. {@code byteCount} omits the records that links keep. */
+  default void onCopyPlanned(long byteCount) {}
+
   /** Returns whether the next batch may start. It is asked again at each poll until it agrees. */
   default boolean tryStartBatch() {
     return true;

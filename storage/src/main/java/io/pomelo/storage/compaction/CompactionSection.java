@@ -6,6 +6,7 @@ import io.pomelo.protocol.Wire;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The checkpoint section of a {@link CompactedStore}. It is local state: replicas differ in it.
@@ -26,15 +27,23 @@ record CompactionSection(
   static final String NAME = "compaction";
   private static final int FORMAT_VERSION = 1;
 
+  /** Replaces that version if a file is linked, which needs format version 5. */
+  private static final int LINKED_FORMAT_VERSION = 2;
+
   static CompactionSection readFrom(Checkpoint checkpoint) throws IOException {
     ByteBuf source = checkpoint.getSection(NAME);
     if (source == null) {
       return new CompactionSection(0, 0, 0, 0, List.of(), List.of());
     }
     int version = source.readUnsignedByte();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != LINKED_FORMAT_VERSION) {
       throw new IOException(
-          "compaction section version is " + version + ", expected " + FORMAT_VERSION);
+          "compaction section version is "
+              + version
+              + ", expected "
+              + FORMAT_VERSION
+              + " or "
+              + LINKED_FORMAT_VERSION);
     }
     return new CompactionSection(
         source.readLong(),
@@ -47,8 +56,10 @@ record CompactionSection(
 
   @Override
   public void encode(ByteBuf target) {
+    boolean hasLinks =
+        Stream.concat(files.stream(), retiredFiles.stream()).anyMatch(CompactedFile::isLinked);
     target
-        .writeByte(FORMAT_VERSION)
+        .writeByte(hasLinks ? LINKED_FORMAT_VERSION : FORMAT_VERSION)
         .writeLong(boundary)
         .writeLong(checkpointPosition)
         .writeLong(olderCheckpointPosition)

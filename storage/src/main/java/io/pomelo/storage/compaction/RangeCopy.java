@@ -5,7 +5,9 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.log.LogRangeException;
 import io.pomelo.storage.log.ReadCallback;
+import io.pomelo.storage.log.SegmentSource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies the live records of one range into new files, and installs them if all were readable. One
  * batch is read, written and synced at a time, so a log sync never queues behind more than one
- * batch.
+ * batch. A range that is one segment may be linked, so that only its last record is copied.
  */
 final class RangeCopy implements ReadCallback {
   private static final int BATCH_BYTES = 512 << 10;
@@ -24,6 +26,7 @@ final class RangeCopy implements ReadCallback {
   private final CompactedStore store;
   private final PositionRange range;
   private final long fileBytes;
+  private final @Nullable SegmentSource linkSource;
   private final Executor batchScheduler;
   private final Consumer<@Nullable IOException> onFinished;
   private final ReferenceSet references = new ReferenceSet();
@@ -33,30 +36,66 @@ final class RangeCopy implements ReadCallback {
 
   /**
    * {@code batchScheduler} decides when each further batch starts. {@code onFinished} receives
-   * null, or the read failure that left the store unchanged.
+   * null, or the read failure that left the store unchanged. The range is linked if there is a
+   * {@code linkSource}.
    */
   RangeCopy(
       CompactedStore store,
       PositionRange range,
       long fileBytes,
+      @Nullable SegmentSource linkSource,
       Executor batchScheduler,
       Consumer<@Nullable IOException> onFinished) {
     this.store = store;
     this.range = range;
     this.fileBytes = fileBytes;
+    this.linkSource = linkSource;
     this.batchScheduler = batchScheduler;
     this.onFinished = onFinished;
   }
 
-  /** Includes a record that is not below the range, unless it is above it. */
+  /** Includes a record that is not below the range, unless it is above it or a link holds it. */
   void addReference(long position, int size, int checksum) {
-    if (position < range.end()) {
+    if (position < range.end() && (linkSource == null || position + size > range.end())) {
       references.addReference(position, size, checksum);
     }
   }
 
   void startCopy(StorageExecutors executors) {
-    executors.executeIo(executors.coldRead(), references::sortReferences, this::readNextBatch);
+    executors.executeIo(executors.coldRead(), references::sortReferences, this::startFirstStep);
+  }
+
+  PositionRange getRange() {
+    return range;
+  }
+
+  boolean isLink() {
+    return linkSource != null;
+  }
+
+  private void startFirstStep() {
+    if (linkSource == null) {
+      readNextBatch();
+    } else {
+      linkSource.inspectSegment(range.start(), this::linkSegment, onFinished);
+    }
+  }
+
+  private void linkSegment(SegmentSource.Candidate candidate) {
+    CompactedFile file = CompactedFile.describeLink(store.allocateFileId(), candidate.layout());
+    files.add(file);
+    store.linkFile(
+        file,
+        candidate.file(),
+        failure -> {
+          if (!candidate.isRetained().getAsBoolean()) {
+            abandonFiles(new LogRangeException(candidate.file() + " has left the log"));
+          } else if (failure != null) {
+            abandonFiles(failure);
+          } else {
+            batchScheduler.execute(this::readNextBatch);
+          }
+        });
   }
 
   private void readNextBatch() {
@@ -95,11 +134,15 @@ final class RangeCopy implements ReadCallback {
           .getRepairableStore()
           .getDamageQueue()
           .addDamage(range, new RecordDamage(batch, corruption, this));
-      return;
+    } else {
+      abandonFiles(failure);
     }
-    files.forEach(file -> store.deleteFile(file.fileId()));
+  }
+
+  private void abandonFiles(IOException failure) {
+    files.forEach(file -> store.deleteFile(file.getName()));
     if (openFile != null) {
-      store.deleteFile(openFile.getFileId());
+      store.deleteFile(CompactedFile.formatName(openFile.getFileId()));
     }
     onFinished.accept(failure);
   }

@@ -5,9 +5,10 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
-import io.pomelo.storage.compaction.CompactedFileReader.RecordRequest;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.log.CachedRange;
+import io.pomelo.storage.log.LinkedSegment;
+import io.pomelo.storage.log.LinkedSegment.RecordRequest;
 import io.pomelo.storage.log.PartialRead;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
@@ -79,10 +80,11 @@ final class ReadThroughReader implements RecordReader {
 
   @Override
   public void readVerifiedHeader(long position, ReadCallback callback) {
-    if (findFile(position) == null) {
+    CompactedFile file = findFile(position);
+    if (file == null) {
       log.readVerifiedHeader(position, callback);
     } else {
-      readHeader(position, callback);
+      readRecord(file, position, /* verifiesEntry= */ true, callback);
     }
   }
 
@@ -95,16 +97,33 @@ final class ReadThroughReader implements RecordReader {
     CompactedFile file = findFile(position);
     if (file == null) {
       log.readHeader(position, callback);
-      return;
+    } else {
+      readRecord(file, position, /* verifiesEntry= */ false, callback);
     }
+  }
+
+  /** Blocks. */
+  private ByteBuf findRecord(CompactedFile file, long position, boolean verifiesEntry)
+      throws IOException {
+    LinkedSegment segment = store.openSegment(file);
+    ByteBuf record =
+        segment == null
+            ? CompactedFileReader.readRecord(fileSystem, store.resolveFile(file), file, position)
+            : segment.findRecord(position, verifiesEntry);
+    if (record == null) {
+      throw CompactedFileReader.newMissingRecordException(position);
+    }
+    return record;
+  }
+
+  private void readRecord(
+      CompactedFile file, long position, boolean verifiesEntry, ReadCallback callback) {
     Runnable unpinFile = store.pinFiles(Set.of(file));
     executors.executeIo(
         executors.coldRead(),
         () -> {
           try {
-            ByteBuf record =
-                CompactedFileReader.readRecord(
-                    fileSystem, store.resolveFile(file.fileId()), file, position);
+            ByteBuf record = findRecord(file, position, verifiesEntry);
             executors.replica().execute(() -> callback.onRead(record));
           } catch (IOException e) {
             executors
@@ -232,8 +251,13 @@ final class ReadThroughReader implements RecordReader {
     private void copyFromFiles(ByteBuf target) throws IOException {
       for (Map.Entry<CompactedFile, List<RecordRequest>> entry : requestsByFile.entrySet()) {
         CompactedFile file = entry.getKey();
-        CompactedFileReader.copyRecords(
-            fileSystem, store.resolveFile(file.fileId()), file, entry.getValue(), target);
+        LinkedSegment segment = store.openSegment(file);
+        if (segment == null) {
+          CompactedFileReader.copyRecords(
+              fileSystem, store.resolveFile(file), file, entry.getValue(), target);
+        } else {
+          segment.copyRecords(entry.getValue(), target);
+        }
       }
     }
   }

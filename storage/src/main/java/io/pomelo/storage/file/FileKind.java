@@ -27,7 +27,7 @@ public enum FileKind {
       case "timer-bodies", "timer-body-slots" -> TIMER_BODIES;
       case String other when other.endsWith(".log") -> LOG;
       case String other when other.endsWith(".keys") -> INDEX;
-      case String other when other.endsWith(".records") -> COMPACTED;
+      case String other when other.endsWith(".records") || other.endsWith(".segment") -> COMPACTED;
       case String other when other.startsWith("checkpoint") -> CHECKPOINT;
       default -> OTHER;
     };

@@ -30,6 +30,15 @@ public interface FileSystem {
   /** Atomically renames a file within its directory, replacing {@code target} if that exists. */
   void rename(Path source, Path target) throws IOException;
 
+  /**
+   * Gives {@code file} the additional name {@code link}, which must not exist and may be in another
+   * directory. Fails if the file system has no hard links.
+   */
+  void createLink(Path link, Path file) throws IOException;
+
+  /** Returns the number of names that {@code file} has; 0 if it is missing. */
+  int countLinks(Path file) throws IOException;
+
   /** Deletes a file or an empty directory, if it exists. */
   void delete(Path path) throws IOException;
 

@@ -9,6 +9,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -143,6 +144,24 @@ public final class LocalFileSystem implements FileSystem {
       Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw classifyFailure(target, e);
+    }
+  }
+
+  @Override
+  public void createLink(Path link, Path file) throws IOException {
+    try {
+      Files.createLink(link, file);
+    } catch (IOException e) {
+      throw classifyFailure(link, e);
+    }
+  }
+
+  @Override
+  public int countLinks(Path file) throws IOException {
+    try {
+      return (Integer) Files.getAttribute(file, "unix:nlink");
+    } catch (NoSuchFileException _) {
+      return 0;
     }
   }
 

@@ -90,6 +90,15 @@ public final class ReadOnlyFileSystem implements FileSystem {
   public void rename(Path oldPath, Path newPath) {}
 
   @Override
+  public void createLink(Path link, Path file) {}
+
+  /** No change reaches another name of the file. */
+  @Override
+  public int countLinks(Path file) throws IOException {
+    return exists(file) ? 1 : 0;
+  }
+
+  @Override
   public void delete(Path path) {}
 
   @Override

@@ -36,6 +36,7 @@ public final class CommitLog implements LogRetention, AutoCloseable {
   private final WritePipeline pipeline;
   private final SegmentFiles files;
   private final LogRepair repair;
+  private final SegmentSource segmentSource;
   private final boolean concurrentMarkers;
 
   /** Callbacks that wait for the manifest of the current write epoch. */
@@ -104,6 +105,7 @@ public final class CommitLog implements LogRetention, AutoCloseable {
             this::advanceDurable);
     this.repair =
         new LogRepair(this, index, new EntryVerifier(files, allocator), pipeline, executors);
+    this.segmentSource = new SegmentInspector(this, index, reader, files, allocator, executors);
     if (!isEpochDurable()) {
       MarkerPayload payload = recovered.markerFile().getLastPayload();
       pipeline.submitSegmentTask(() -> payload.restoreEntries(files));
@@ -385,6 +387,11 @@ public final class CommitLog implements LogRetention, AutoCloseable {
   @Override
   public long getSegmentSize() {
     return durableManifest.segmentSize();
+  }
+
+  @Override
+  public SegmentSource getSegmentSource() {
+    return segmentSource;
   }
 
   @Override

@@ -160,7 +160,7 @@ record EntryVerifier(SegmentFiles files, ByteBufAllocator allocator) {
   }
 
   /** The term exposes a truncated entry, which is intact if the write that replaced it was lost. */
-  private Step scanEntries(long startPosition, long endPosition, long term) {
+  Step scanEntries(long startPosition, long endPosition, long term) {
     long position = startPosition;
     try (EntryScanner scanner =
         new EntryScanner(

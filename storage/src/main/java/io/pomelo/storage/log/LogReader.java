@@ -29,7 +29,7 @@ final class LogReader implements RecordReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogReader.class);
 
   /** Fills a buffer on a cold read thread. */
-  private interface DiskRead {
+  interface DiskRead {
     void readInto(ByteBuf target) throws IOException;
   }
 
@@ -199,6 +199,11 @@ final class LogReader implements RecordReader {
           }
         },
         onComplete);
+  }
+
+  /** Runs {@code read} while the segments between the two positions are pinned. */
+  void readFromDisk(long position, long endPosition, DiskRead read, ReadCallback callback) {
+    new PendingRead(position, endPosition, Unpooled.buffer(), callback).start(read);
   }
 
   /** See {@link CommitLog#readEntries}. */

@@ -1,5 +1,7 @@
 package io.pomelo.storage.log;
 
+import org.jspecify.annotations.Nullable;
+
 /** The local log's extent and disk space. Called on the replica thread; does no I/O. */
 public interface LogRetention {
   /**
@@ -27,5 +29,10 @@ public interface LogRetention {
    */
   default long getAvailableDiskBytes() {
     return getUsableDiskBytes();
+  }
+
+  /** Returns null if the log has no segment files. */
+  default @Nullable SegmentSource getSegmentSource() {
+    return null;
   }
 }

@@ -9,13 +9,25 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps log positions to segment files. Segment {@code n} starts at position {@code n *
  * segmentSize}.
+ *
+ * @param linkedFile replaces the files of the directory for a {@link LinkedSegment}
  */
-record SegmentFiles(FileSystem fileSystem, Path directory, long segmentSize, OpenMode writeMode) {
+record SegmentFiles(
+    FileSystem fileSystem,
+    Path directory,
+    long segmentSize,
+    OpenMode writeMode,
+    @Nullable Path linkedFile) {
   private static final Pattern NAME_PATTERN = Pattern.compile("(\\d{20})\\.log");
+
+  SegmentFiles(FileSystem fileSystem, Path directory, long segmentSize, OpenMode writeMode) {
+    this(fileSystem, directory, segmentSize, writeMode, null);
+  }
 
   /** Returns the first position of each segment file in {@code directory}, in ascending order. */
   static List<Long> listBasePositions(FileSystem fileSystem, Path directory) throws IOException {
@@ -40,7 +52,14 @@ record SegmentFiles(FileSystem fileSystem, Path directory, long segmentSize, Ope
   }
 
   Path getFile(long segment) {
-    return directory.resolve(String.format(Locale.ROOT, "%020d.log", segment * segmentSize));
+    return linkedFile != null
+        ? linkedFile
+        : directory.resolve(String.format(Locale.ROOT, "%020d.log", segment * segmentSize));
+  }
+
+  /** Returns whether the segment's file has another hard link, for which it must stay unchanged. */
+  boolean isShared(long segment) throws IOException {
+    return fileSystem.countLinks(getFile(segment)) > 1;
   }
 
   CorruptionException newCorruptionException(long position, String reason) {

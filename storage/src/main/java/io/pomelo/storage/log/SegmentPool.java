@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * it is erased: after a lost write, an old record would pass as the one that replaced it. See
  * journal/write-once.md.
  *
+ * <p>A segment that has another hard link is never recycled or erased: see {@link SegmentSource}.
+ *
  * <p>Methods block. The log writer contends for the monitor only when it has overtaken
  * preallocation.
  */
@@ -57,6 +59,9 @@ final class SegmentPool implements Closeable {
 
   /** The segment to which the spare file has been renamed, until the directory is synced. */
   private @Nullable Long unsyncedSegment;
+
+  /** No free segment below this one is shared. Only a retained segment gets a new link. */
+  private long firstUncheckedSegment;
 
   private volatile long verifiedPosition = Long.MAX_VALUE;
   private boolean isClosed;
@@ -114,11 +119,28 @@ final class SegmentPool implements Closeable {
     for (long segment :
         segments.subSet(
             files.getSegment(startPosition), true, files.getSegment(endPosition), true)) {
+      long basePosition = segment * files.segmentSize();
+      if (files.isShared(segment)) {
+        unshareSegment(segment, /* keepsContent= */ basePosition < startPosition);
+      }
       if (isPrepared(segment)) {
-        long basePosition = segment * files.segmentSize();
         eraseRange(segment, Math.max(0, startPosition - basePosition), endPosition - basePosition);
       }
     }
+  }
+
+  /** Only a reset of the log, or the loss of committed entries, reaches a shared segment. */
+  private void unshareSegment(long segment, boolean keepsContent) throws IOException {
+    if (keepsContent) {
+      closeSpare();
+      spareBytes = 0;
+      isSpareRecycled = true;
+      SegmentSplit.replaceWithCopy(files, segment);
+      isSpareRecycled = false;
+    } else {
+      deleteSegment(segment);
+    }
+    fileSystem.syncDirectory(files.directory());
   }
 
   private void eraseRange(long segment, long startOffset, long maxOffset) throws IOException {
@@ -229,6 +251,7 @@ final class SegmentPool implements Closeable {
     }
     NavigableSet<Long> freeSegments = segments.headSet(firstRetainedSegment, false);
     completeInstallation();
+    deleteSharedSegments(firstRetainedSegment);
     if (reserve.releaseSurplus()) {
       return true;
     }
@@ -253,6 +276,17 @@ final class SegmentPool implements Closeable {
       return true;
     }
     return false;
+  }
+
+  /** That frees no blocks, so it needs no pacing. They would otherwise count as available space. */
+  private void deleteSharedSegments(long firstRetainedSegment) throws IOException {
+    firstUncheckedSegment = Math.min(firstUncheckedSegment, firstRetainedSegment);
+    for (long segment : segments.subSet(firstUncheckedSegment, firstRetainedSegment)) {
+      if (files.isShared(segment)) {
+        deleteSegment(segment);
+      }
+    }
+    firstUncheckedSegment = firstRetainedSegment;
   }
 
   private long findMissingSegment(long position) {
@@ -299,9 +333,14 @@ final class SegmentPool implements Closeable {
   }
 
   /**
-   * Replaces the spare file with the free {@code segment}, or drops that if its file is missing.
+   * Replaces the spare file with the free {@code segment}, or drops that if its file is missing or
+   * shared.
    */
   private void recycleSegment(long segment) throws IOException {
+    if (files.isShared(segment)) {
+      deleteSegment(segment);
+      return;
+    }
     boolean isRenamed = tryRenameFile(files.getFile(segment), spareFile);
     segments.remove(segment);
     if (isRenamed) {

@@ -82,14 +82,19 @@ final class SegmentSplit {
     }
   }
 
-  /** Moves one segment at a time out of the file's end, and so needs the space of only one. */
+  /**
+   * Moves one segment at a time out of the file's end, and so needs the space of only one. A file
+   * with another hard link is replaced instead of truncated.
+   */
   private static void splitFile(SegmentFiles files, long basePosition, LogManifest manifest)
       throws IOException {
     long segmentSize = files.segmentSize();
-    try (FileHandle source =
-        files.fileSystem().open(files.getFile(files.getSegment(basePosition)), OpenMode.WRITE)) {
-      while (source.getSize() > segmentSize) {
-        long offset = (source.getSize() - 1) / segmentSize * segmentSize;
+    long firstSegment = files.getSegment(basePosition);
+    boolean isShared = files.isShared(firstSegment);
+    try (FileHandle source = files.fileSystem().open(files.getFile(firstSegment), OpenMode.WRITE)) {
+      for (long offset = (source.getSize() - 1) / segmentSize * segmentSize;
+          offset > 0;
+          offset -= segmentSize) {
         long position = basePosition + offset;
         if (position + segmentSize > manifest.getStartPosition()
             && position < manifest.marker().point().endPosition()) {
@@ -100,9 +105,23 @@ final class SegmentSplit {
           }
           files.fileSystem().syncDirectory(files.directory());
         }
-        source.truncate(offset);
+        if (!isShared) {
+          source.truncate(offset);
+        }
       }
       source.sync();
+    }
+    if (isShared) {
+      replaceWithCopy(files, firstSegment);
+      files.fileSystem().syncDirectory(files.directory());
+    }
+  }
+
+  /** Gives {@code segment} a file of its own, by way of the spare file. */
+  static void replaceWithCopy(SegmentFiles files, long segment) throws IOException {
+    Path file = files.getFile(segment);
+    try (FileHandle source = files.fileSystem().open(file, OpenMode.READ)) {
+      files.fileSystem().rename(copyToSpare(files, source, 0), file);
     }
   }
 

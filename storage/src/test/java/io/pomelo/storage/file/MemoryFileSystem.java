@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,12 +55,19 @@ public final class MemoryFileSystem implements FileSystem {
     void beforeOperation(Operation operation, Path path) throws IOException;
   }
 
-  /** Gives {@code file} its only name, or deletes it if {@code newPath} is null. */
-  private record DirectoryChange(Path directory, MemoryFile file, @Nullable Path newPath) {}
+  /** One name of a file, which keeps {@code linkId} when it is renamed. */
+  private record Link(long linkId, MemoryFile file) {}
 
-  private final Map<Path, MemoryFile> files = new TreeMap<>();
-  private final Map<Path, MemoryFile> durableFiles = new TreeMap<>();
-  private final Map<Long, Path> durablePathsByInode = new HashMap<>();
+  /** Renames {@code link}, or deletes it if {@code newPath} is null. */
+  private record DirectoryChange(Path directory, Link link, @Nullable Path newPath) {}
+
+  private final Map<Path, Link> files = new TreeMap<>();
+  private final Map<Path, Link> durableFiles = new TreeMap<>();
+  private final Map<Long, Path> durablePathsByLinkId = new HashMap<>();
+
+  /** The number of names that each file has in {@link #files}. */
+  private final Map<MemoryFile, Integer> linkCounts = new LinkedHashMap<>();
+
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
   private final Set<Path> directories = new TreeSet<>();
   private final Set<Path> lockedFiles = new HashSet<>();
@@ -69,6 +77,7 @@ public final class MemoryFileSystem implements FileSystem {
   private long capacityBytes = 1L << 40;
   private long usedBytes;
   private long nextInode = 1;
+  private long nextLinkId;
 
   public synchronized void setFaultInjector(FaultInjector faultInjector) {
     this.faultInjector = faultInjector;
@@ -109,7 +118,10 @@ public final class MemoryFileSystem implements FileSystem {
    * Corrupts about half of the unsynced blocks, as a device may do when its power fails in a write.
    */
   public synchronized void damageUnsyncedBlocks(RandomGenerator random) {
-    files.values().forEach(file -> file.damageUnsyncedBlocks(random));
+    files.values().stream()
+        .map(Link::file)
+        .distinct()
+        .forEach(file -> file.damageUnsyncedBlocks(random));
   }
 
   /** Closes all handles and locks. Unsynced changes stay visible, and stay unsynced. */
@@ -146,8 +158,10 @@ public final class MemoryFileSystem implements FileSystem {
     unsyncedChanges.clear();
     files.clear();
     files.putAll(durableFiles);
-    files.values().forEach(file -> file.losePower(versionChoosers.get()));
-    usedBytes = files.values().stream().mapToLong(MemoryFile::getSize).sum();
+    linkCounts.clear();
+    files.values().forEach(link -> linkCounts.merge(link.file(), 1, Integer::sum));
+    linkCounts.keySet().forEach(file -> file.losePower(versionChoosers.get()));
+    usedBytes = linkCounts.keySet().stream().mapToLong(MemoryFile::getSize).sum();
   }
 
   @Override
@@ -155,9 +169,7 @@ public final class MemoryFileSystem implements FileSystem {
     faultInjector.beforeOperation(Operation.OPEN, file);
     if (!mode.isReadOnly() && !files.containsKey(file)) {
       checkDirectory(file.getParent());
-      MemoryFile created = new MemoryFile(nextInode++);
-      files.put(file, created);
-      unsyncedChanges.add(new DirectoryChange(file.getParent(), created, file));
+      addLink(file, new MemoryFile(nextInode++));
     }
     Handle handle = new Handle(file, getFile(file), mode);
     openHandles.add(handle);
@@ -202,11 +214,42 @@ public final class MemoryFileSystem implements FileSystem {
       renameDirectory(source, target);
       return;
     }
-    MemoryFile file = getFile(source);
+    Link link = getLink(source);
     files.remove(source);
-    MemoryFile replaced = files.put(target, file);
-    usedBytes -= replaced == null ? 0 : replaced.getSize();
-    unsyncedChanges.add(new DirectoryChange(source.getParent(), file, target));
+    Link replaced = files.put(target, link);
+    if (replaced != null) {
+      releaseFile(replaced.file());
+    }
+    unsyncedChanges.add(new DirectoryChange(source.getParent(), link, target));
+  }
+
+  /** Counts as a {@link Operation#RENAME} of {@code link}. */
+  @Override
+  public synchronized void createLink(Path link, Path file) throws IOException {
+    faultInjector.beforeOperation(Operation.RENAME, link);
+    checkDirectory(link.getParent());
+    if (exists(link)) {
+      throw new FileAlreadyExistsException(link.toString());
+    }
+    addLink(link, getFile(file));
+  }
+
+  @Override
+  public synchronized int countLinks(Path file) {
+    return files.containsKey(file) ? linkCounts.get(files.get(file).file()) : 0;
+  }
+
+  private void addLink(Path path, MemoryFile file) {
+    Link link = new Link(nextLinkId++, file);
+    files.put(path, link);
+    linkCounts.merge(file, 1, Integer::sum);
+    unsyncedChanges.add(new DirectoryChange(path.getParent(), link, path));
+  }
+
+  private void releaseFile(MemoryFile file) {
+    if (linkCounts.compute(file, (_, count) -> count == 1 ? null : count - 1) == null) {
+      usedBytes -= file.getSize();
+    }
   }
 
   private void renameDirectory(Path source, Path target) throws IOException {
@@ -215,7 +258,7 @@ public final class MemoryFileSystem implements FileSystem {
     }
     UnaryOperator<Path> mapPath =
         path -> path.startsWith(source) ? target.resolve(source.relativize(path)) : path;
-    for (Map<Path, MemoryFile> filesByPath : List.of(files, durableFiles)) {
+    for (Map<Path, Link> filesByPath : List.of(files, durableFiles)) {
       for (Path path : List.copyOf(filesByPath.keySet())) {
         filesByPath.put(mapPath.apply(path), filesByPath.remove(path));
       }
@@ -223,22 +266,22 @@ public final class MemoryFileSystem implements FileSystem {
     List<Path> newDirectories = directories.stream().map(mapPath).toList();
     directories.clear();
     directories.addAll(newDirectories);
-    durablePathsByInode.replaceAll((_, path) -> mapPath.apply(path));
+    durablePathsByLinkId.replaceAll((_, path) -> mapPath.apply(path));
     unsyncedChanges.replaceAll(
         change ->
             new DirectoryChange(
                 mapPath.apply(change.directory()),
-                change.file(),
+                change.link(),
                 change.newPath() == null ? null : mapPath.apply(change.newPath())));
   }
 
   @Override
   public synchronized void delete(Path path) throws IOException {
     faultInjector.beforeOperation(Operation.DELETE, path);
-    MemoryFile file = files.remove(path);
-    if (file != null) {
-      usedBytes -= file.getSize();
-      unsyncedChanges.add(new DirectoryChange(path.getParent(), file, null));
+    Link link = files.remove(path);
+    if (link != null) {
+      releaseFile(link.file());
+      unsyncedChanges.add(new DirectoryChange(path.getParent(), link, null));
     } else if (directories.contains(path)) {
       if (!listNames(path).isEmpty()) {
         throw new DirectoryNotEmptyException(path.toString());
@@ -282,22 +325,26 @@ public final class MemoryFileSystem implements FileSystem {
   }
 
   private void persistChange(DirectoryChange change) {
-    Path oldPath = durablePathsByInode.remove(change.file().inode);
+    Path oldPath = durablePathsByLinkId.remove(change.link().linkId());
     if (oldPath != null) {
-      durableFiles.remove(oldPath, change.file());
+      durableFiles.remove(oldPath, change.link());
     }
     if (change.newPath() != null) {
-      durableFiles.put(change.newPath(), change.file());
-      durablePathsByInode.put(change.file().inode, change.newPath());
+      durableFiles.put(change.newPath(), change.link());
+      durablePathsByLinkId.put(change.link().linkId(), change.newPath());
     }
   }
 
   private MemoryFile getFile(Path path) throws NoSuchFileException {
-    MemoryFile file = files.get(path);
-    if (file == null) {
+    return getLink(path).file();
+  }
+
+  private Link getLink(Path path) throws NoSuchFileException {
+    Link link = files.get(path);
+    if (link == null) {
       throw new NoSuchFileException(path.toString());
     }
-    return file;
+    return link;
   }
 
   private void checkDirectory(Path directory) throws NoSuchFileException {

@@ -7,6 +7,7 @@ import io.pomelo.broker.retention.measurement.DiskMeter;
 import io.pomelo.broker.retention.measurement.LiveRecords;
 import io.pomelo.broker.retention.policy.DiskPolicy;
 import io.pomelo.broker.retention.space.DiskUsage;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
@@ -14,6 +15,8 @@ import io.pomelo.storage.compaction.CompactedStore;
 import io.pomelo.storage.compaction.CompactionGoal;
 import io.pomelo.storage.compaction.CompactionPass;
 import io.pomelo.storage.compaction.CompactionPolicy;
+import io.pomelo.storage.compaction.LinkOptions;
+import io.pomelo.storage.log.SegmentSource;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -174,7 +177,7 @@ public final class CompactionService implements BrokerComponent {
       startPassIfDue(nowMs);
     }
     if (pass != null && pass.advancePass()) {
-      finishPass(nowMs);
+      finishPass(pass.getLinkCount(), nowMs);
     }
   }
 
@@ -266,7 +269,8 @@ public final class CompactionService implements BrokerComponent {
                         meter.getUsedBytes(), meter.getCapacityBytes())
                     / 2),
             /* maxCopiedRecords= */ context.options().getCompactionMemoryBytes() / REFERENCE_BYTES,
-            /* fileBytes= */ segmentSize);
+            /* fileBytes= */ segmentSize,
+            createLinkOptions(copyCost));
     // No later pass would repeat a postponed one that follows a deletion.
     throttle.setPostponingAllowed(!followsDeletion);
     // A peer waits for the required position.
@@ -278,7 +282,22 @@ public final class CompactionService implements BrokerComponent {
     passStartMs = nowMs;
   }
 
-  private void finishPass(long nowMs) {
+  private @Nullable LinkOptions createLinkOptions(double copyCost) {
+    SegmentSource source = context.logRetention().getSegmentSource();
+    // A snapshot carries the linked files to the peers.
+    if (source == null || context.log().getFormatVersion() < FormatVersion.V5) {
+      return null;
+    }
+    double retainedShare = meter.getRetainedShare();
+    return new LinkOptions(
+        source,
+        followsDeletion ? copyCost : DiskPolicy.findMinSegmentCopyCost(retainedShare),
+        followsDeletion || DiskPolicy.computeCompactionSlack(retainedShare) <= 0
+            ? 0
+            : context.options().minLinkCount());
+  }
+
+  private void finishPass(int linkCount, long nowMs) {
     boolean hasChanged = store.needsCheckpoint();
     unfinishedPass = hasChanged ? pass : null;
     pass = null;
@@ -292,6 +311,12 @@ public final class CompactionService implements BrokerComponent {
       nextRequiredPassMs = nowMs;
       if (followsDeletion) {
         deletionPassMs = Math.min(deletionPassMs, nowMs);
+      }
+      if (linkCount > 0) {
+        LOGGER.info(
+            RecoveryEvent.SEGMENTS_LINKED.getMarker(),
+            "Compaction keeps {} segments in place",
+            linkCount);
       }
       LOGGER.info(
           RecoveryEvent.LOG_COMPACTED.getMarker(),

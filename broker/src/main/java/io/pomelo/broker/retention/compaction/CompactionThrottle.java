@@ -50,15 +50,12 @@ final class CompactionThrottle implements CompactionPolicy {
   }
 
   @Override
-  public boolean shouldCopyPrefix(long boundary, LongUnaryOperator liveBytesBelow) {
-    boolean isDue = isCopyDue(boundary, liveBytesBelow);
-    if (isDue) {
-      diskUsage.beginCopy(liveBytesBelow.applyAsLong(boundary));
-    }
-    return isDue;
+  public void onCopyPlanned(long byteCount) {
+    diskUsage.beginCopy(byteCount);
   }
 
-  private boolean isCopyDue(long boundary, LongUnaryOperator liveBytesBelow) {
+  @Override
+  public boolean shouldCopyPrefix(long boundary, LongUnaryOperator liveBytesBelow) {
     batchStartNanos = context.clock().getMonotonicNanos();
     long nowMs = TimeUnit.NANOSECONDS.toMillis(batchStartNanos);
     double capacityBytes = (double) diskUsage.getMeter().getCapacityBytes();

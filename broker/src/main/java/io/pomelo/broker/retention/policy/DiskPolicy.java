@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * retained  81% (92%)                              compact a prefix that is at most 98% live
  * retained  82%                                    no space for outages or for snapshots' files
  * retained  85%                                    compaction is neither postponed nor paced
+ * retained  87%                                    whole segments above 89% live are copied too
  * retained  88%         copying                    bulk sends reach this only at the copy's end
  * used      87%                                    space is short: checkpoints are frequent
  * used      89%         freeing space, not copying bulk sends wait
@@ -65,6 +66,9 @@ public final class DiskPolicy {
 
   /** The rate at which compaction is assumed to copy timers, with its scans. */
   private static final double COPIED_TIMERS_PER_SECOND = 200_000;
+
+  /** Replaces that rate with links, when only the two scans precede the first freed segment. */
+  private static final double SCANNED_TIMERS_PER_SECOND = 2_000_000;
 
   /**
    * Above {@code retainedShare} of the capacity, copying one byte must free {@code copyCost} bytes.
@@ -166,6 +170,23 @@ public final class DiskPolicy {
       long timerCount, long retainedLogBytes, double logBytesPerSecond) {
     double copySeconds = (double) timerCount / COPIED_TIMERS_PER_SECOND;
     return Math.min(retainedLogBytes, (long) (copySeconds * logBytesPerSecond));
+  }
+
+  /** Replaces {@link #estimateGrowthDuringCopy} if mostly live segments are linked. */
+  public static long estimateGrowthDuringScans(
+      long timerCount, long retainedLogBytes, double logBytesPerSecond) {
+    return estimateGrowthDuringCopy(
+        (long) (timerCount * COPIED_TIMERS_PER_SECOND / SCANNED_TIMERS_PER_SECOND),
+        retainedLogBytes,
+        logBytesPerSecond);
+  }
+
+  /**
+   * Returns the least that copying one live byte of a segment must free, if it could be linked
+   * instead. {@code retainedShare} includes no estimate of growth.
+   */
+  public static double findMinSegmentCopyCost(double retainedShare) {
+    return retainedShare > SHORTAGE_SHARE ? 1.0 / 64 : 1.0 / 8;
   }
 
   /** Returns null if the disk needs no compaction. */

@@ -10,6 +10,7 @@ import io.pomelo.broker.retention.policy.DiskPolicy;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
@@ -186,11 +187,13 @@ public final class DiskUsage {
   }
 
   private long estimateProjectedBytes() {
+    long timerCount = timers.getPendingCount();
+    long logBytes = log.getEndPosition() - meter.getRetainedStartPosition();
+    double bytesPerSecond = logGrowth.getBytesPerSecond();
     return meter.getRetainedBytes()
-        + DiskPolicy.estimateGrowthDuringCopy(
-            timers.getPendingCount(),
-            log.getEndPosition() - meter.getRetainedStartPosition(),
-            logGrowth.getBytesPerSecond());
+        + (replica.getFormatVersion() >= FormatVersion.V5
+            ? DiskPolicy.estimateGrowthDuringScans(timerCount, logBytes, bytesPerSecond)
+            : DiskPolicy.estimateGrowthDuringCopy(timerCount, logBytes, bytesPerSecond));
   }
 
   private long findSearchEnd(long retainedBytes) {
