@@ -59,10 +59,13 @@ final class RepairFixture {
     // Enough for three blocks of journal, also after the first entries have moved to their file.
     sendBatches(
         4,
+        100,
         timerBodies,
         index -> TestMessage.of(orders, "t", "timer " + index).withDeliverAtMs(deliverAtMs));
+    // Segments of these are mostly padding, and are copied. Those of the full batches are linked.
+    sendBatches(60, 30, sentBodies, this::createMessage);
     sendMessages(80);
-    group.getNodes().forEach(node -> node.getMachine().requestRetainedPosition(3 * SEGMENT_BYTES));
+    group.getNodes().forEach(node -> node.getMachine().requestRetainedPosition(8 * SEGMENT_BYTES));
     group.runUntil(
         "all have compacted",
         30_000,
@@ -73,7 +76,11 @@ final class RepairFixture {
   }
 
   void sendMessages(int batchCount) {
-    sendBatches(batchCount, sentBodies, index -> TestMessage.of(orders, "k", "message " + index));
+    sendBatches(batchCount, 100, sentBodies, this::createMessage);
+  }
+
+  private TestMessage createMessage(int index) {
+    return TestMessage.of(orders, "k", "message " + index);
   }
 
   /**
@@ -162,10 +169,10 @@ final class RepairFixture {
     return group.getNodes().stream().flatMap(node -> listProblems(node).stream()).toList();
   }
 
-  private void sendBatches(int batchCount, List<String> bodies, IntFunction<TestMessage> factory) {
+  private void sendBatches(int batchCount, int batchSize, List<String> bodies, IntFunction<TestMessage> factory) {
     for (int batch = 0; batch < batchCount; batch++) {
       List<TestMessage> messages =
-          IntStream.range(bodies.size(), bodies.size() + 100).mapToObj(factory).toList();
+          IntStream.range(bodies.size(), bodies.size() + batchSize).mapToObj(factory).toList();
       brokers.producer.send(messages.toArray(TestMessage[]::new));
       messages.forEach(message -> bodies.add(message.body()));
       group.runFor(10);

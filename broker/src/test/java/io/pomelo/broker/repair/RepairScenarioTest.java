@@ -103,7 +103,7 @@ class RepairScenarioTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"OLD_SEGMENT", "COMPACTED_FILE", "INDEX_FILE"})
+  @EnumSource(names = {"OLD_SEGMENT", "COMPACTED_FILE", "LINKED_SEGMENT", "INDEX_FILE"})
   void readFailsInsteadOfServingDamageAndStartsItsRepair(StoredFile kind) throws IOException {
     FileDamage.ZEROED_BLOCK.damageFile(
         follower.getFileSystem(), fixture.listFiles(follower, kind).getFirst(), 30_000);
@@ -210,7 +210,9 @@ class RepairScenarioTest {
   void snapshotOfADamagedLeaderYieldsAnIntactReplica() throws IOException {
     List<Path> files = new ArrayList<>();
     for (StoredFile kind : EnumSet.range(StoredFile.COMPACTED_FILE, StoredFile.CHECKPOINT)) {
-      files.add(fixture.listFiles(leader, kind).getLast());
+      List<Path> candidates = fixture.listFiles(leader, kind);
+      // The last linked segment is also the first of the log, whose damage replaces the leader.
+      files.add(kind == StoredFile.LINKED_SEGMENT ? candidates.getFirst() : candidates.getLast());
     }
     FileDamage.DELETED.damageFile(leader.getFileSystem(), files.removeFirst(), 0);
     for (Path file : files) {

@@ -40,7 +40,7 @@ class StaleRecordTest {
 
   /** The compacted files hold the half message and the timers. */
   @ParameterizedTest
-  @EnumSource(names = {"OLD_SEGMENT", "COMPACTED_FILE"})
+  @EnumSource(names = {"OLD_SEGMENT", "COMPACTED_FILE", "LINKED_SEGMENT"})
   void fetchFailsUntilAPeerHasSuppliedTheRecords(StoredFile kind) throws IOException {
     SimulatedNode<Broker> node = fixture.brokers.findFollower();
     replaceRecords(node, kind);

@@ -7,6 +7,7 @@ enum StoredFile {
   /** Above the checkpoints. */
   NEW_SEGMENT(""),
   COMPACTED_FILE(".*\\.records"),
+  LINKED_SEGMENT(".*\\.segment"),
   INDEX_FILE(".*/index/.*\\.queue"),
   INDEX_JOURNAL(".*/index/.*\\.journal"),
   SCHEDULE_FILE(".*/schedule/.*\\.queue"),

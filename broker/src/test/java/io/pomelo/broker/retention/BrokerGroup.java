@@ -1,5 +1,7 @@
 package io.pomelo.broker.retention;
 
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.storage.compaction.CompactedFileReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -72,13 +74,28 @@ public final class BrokerGroup implements BrokerEndpoint {
     this(OPTIONS.withScrub(scrub), OPTIONS.withScrub(scrub));
   }
 
+  BrokerGroup(int maxFormatVersion) {
+    this(OPTIONS, OPTIONS, maxFormatVersion);
+  }
+
   /** Restarts the nodes with the usual options after they have created their logs. */
   BrokerGroup(ReplicaOptions creationOptions) {
     this(creationOptions, OPTIONS);
   }
 
   private BrokerGroup(ReplicaOptions creationOptions, ReplicaOptions options) {
+    this(creationOptions, options, FormatVersion.CURRENT);
+  }
+
+  private BrokerGroup(ReplicaOptions creationOptions, ReplicaOptions options, int maxFormatVersion) {
     group = new SimulatedGroup<>(1, 3, creationOptions, BrokerGroup::createFactory);
+    if (maxFormatVersion < FormatVersion.CURRENT) {
+      // One node of an earlier release keeps the group at its version.
+      SimulatedNode<Broker> oldNode = group.getNodes().getFirst();
+      oldNode.kill();
+      oldNode.setMaxFormatVersion(maxFormatVersion);
+      oldNode.start();
+    }
     if (!options.equals(creationOptions)) {
       group.runFor(3000);
       group.getNodes().forEach(SimulatedNode::kill);
@@ -179,7 +196,7 @@ public final class BrokerGroup implements BrokerEndpoint {
 
   public static List<Path> listCompactedFiles(SimulatedNode<Broker> node) {
     return node.getFileSystem().listFilesRecursively(SimulatedNode.DIRECTORY).stream()
-        .filter(file -> file.toString().endsWith(".records"))
+        .filter(CompactedFileReader::isCompactedFile)
         .toList();
   }
 

@@ -1,5 +1,7 @@
 package io.pomelo.storage.compaction;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -54,6 +56,9 @@ public final class CompactedStore {
   private final NavigableMap<Long, CompactedFile> filesByPosition = new TreeMap<>();
   private final Map<CompactedFile, Integer> readCounts = new HashMap<>();
 
+  /** The files in use that this store has linked, and whose segments the log may still have. */
+  private final Deque<CompactedFile> sharedFiles = new ArrayDeque<>();
+
   // A replaced file moves through these lists, one step with each checkpoint.
   private final List<CompactedFile> retiredFiles = new ArrayList<>();
   private List<CompactedFile> protectedFiles;
@@ -65,6 +70,7 @@ public final class CompactedStore {
   private long minLinkPosition;
   private long nextFileId;
   private long diskBytes;
+  private long sharedBytes;
   private long writtenBytes;
   private long retiredDiskBytes;
   private long capturedCount;
@@ -130,6 +136,17 @@ public final class CompactedStore {
   /** Returns the size of the files in use. */
   public long getDiskBytes() {
     return diskBytes;
+  }
+
+  /**
+   * Returns the part of {@link #getDiskBytes} that also belongs to the log from {@code
+   * logStartPosition}. It omits the links from before this store's construction.
+   */
+  public long getSharedBytes(long logStartPosition) {
+    while (!sharedFiles.isEmpty() && sharedFiles.getFirst().firstPosition() < logStartPosition) {
+      sharedBytes -= sharedFiles.removeFirst().length();
+    }
+    return sharedBytes;
   }
 
   /** Returns a counter of the bytes that this store has copied, also for unfinished files. */
@@ -325,6 +342,9 @@ public final class CompactedStore {
     retiredDiskBytes += sumLengths(oldFiles);
     retiredFiles.addAll(oldFiles);
     oldFiles.forEach(damagedFiles::remove);
+    sharedFiles.removeAll(oldFiles);
+    newFiles.stream().filter(CompactedFile::isLinked).forEach(sharedFiles::add);
+    sharedBytes = sumLengths(sharedFiles);
     oldFiles.clear();
     addFiles(newFiles);
     boundary = Math.max(boundary, range.end());

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param endPosition the highest new boundary. Every command below it has been applied
  * @param copyCost the bytes that copying one live byte must free
  * @param minFreedBytes the least gain for which the boundary moves
- * @param maxCopiedBytes bounds the disk space of the pass. A link counts too, because a snapshot of
- *     the state before the log's deletion has the segment twice
+ * @param maxCopiedBytes bounds the disk space of the pass
  * @param maxCopiedRecords bounds the memory of the pass
  * @param fileBytes the size at which a new file ends
  * @param links null if all live records are copied

@@ -135,6 +135,10 @@ public final class CompactionPass {
     return copy;
   }
 
+  public boolean isCopying() {
+    return phase == Phase.COPYING;
+  }
+
   /** Returns the number of segments that this pass has linked so far. */
   public int getLinkCount() {
     return linkCount;

@@ -266,7 +266,7 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
         continue;
       }
       int index = getSegmentIndex(nextRegion);
-      if (!tryReserveBytes(goal.fileBytes() + candidates.getSpanningBytes(index))) {
+      if (!canLinkAnother() || !tryReserveBytes(candidates.getSpanningBytes(index))) {
         break;
       }
       PositionRange segment =
@@ -353,6 +353,12 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
     }
     copiedRecords += liveCounts[region];
     return true;
+  }
+
+  private boolean canLinkAnother() {
+    LinkOptions links = limits.links();
+    return linkedRanges.isEmpty()
+        || (links != null && (linkedRanges.size() + 1) * goal.fileBytes() <= links.maxLinkedBytes());
   }
 
   private boolean tryReserveBytes(long byteCount) {

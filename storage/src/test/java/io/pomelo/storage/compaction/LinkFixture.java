@@ -50,7 +50,7 @@ final class LinkFixture {
   long segmentBytes = SEGMENT_BYTES;
   long term = 1;
   double copyCost = 1;
-  long maxCopiedBytes = Long.MAX_VALUE;
+  long maxLinkedBytes = Long.MAX_VALUE;
   boolean hasChecksums = true;
   int scanCount;
 
@@ -129,10 +129,10 @@ final class LinkFixture {
             log.getEndPosition(),
             copyCost,
             /* minFreedBytes= */ SEGMENT_BYTES,
-            maxCopiedBytes,
+            /* maxCopiedBytes= */ Long.MAX_VALUE,
             /* maxCopiedRecords= */ 200,
             log.getSegmentSize(),
-            new LinkOptions(log.getSegmentSource(), /* minCopyCost= */ 1.0 / 8, /* minLinkCount= */ 0));
+            new LinkOptions(log.getSegmentSource(), /* minCopyCost= */ 1.0 / 8, maxLinkedBytes, /* minLinkCount= */ 0));
     previousPass =
         new CompactionPass(
             store,

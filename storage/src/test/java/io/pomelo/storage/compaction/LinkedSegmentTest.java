@@ -66,7 +66,7 @@ class LinkedSegmentTest {
 
   @Test
   void linksOfOnePassKeepItsSpaceLimitAndNeedNoFurtherScan() {
-    node.maxCopiedBytes = 5L * SEGMENT_BYTES - 1;
+    node.maxLinkedBytes = 5L * SEGMENT_BYTES - 1;
     node.appendSegments(20, 12);
     node.appendSegments(4, 0);
 
@@ -74,9 +74,11 @@ class LinkedSegmentTest {
       node.finishPass(node.startPass());
       node.publishCheckpoints();
       assertThat(node.listLinkedFiles()).hasSize(4 * pass);
+      assertThat(node.store.getSharedBytes(0)).isEqualTo(4L * pass * SEGMENT_BYTES);
     }
 
     assertThat(node.scanCount).isEqualTo(1);
+    assertThat(node.store.getSharedBytes(14L * SEGMENT_BYTES + 1)).isEqualTo(SEGMENT_BYTES);
     node.assertRecordsIntact();
   }
 

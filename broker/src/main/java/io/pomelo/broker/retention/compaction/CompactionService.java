@@ -29,6 +29,10 @@ public final class CompactionService implements BrokerComponent {
   private static final Logger LOGGER = LoggerFactory.getLogger(CompactionService.class);
 
   private static final double MIN_FREED_SHARE = 0.02;
+
+  /** The receiver of a snapshot may store the links of one pass twice. */
+  private static final double MAX_LINKED_SHARE = 0.10;
+
   private static final long CHECK_INTERVAL_MS = 20;
   private static final long DELETION_DELAY_MS = 3000;
 
@@ -87,6 +91,7 @@ public final class CompactionService implements BrokerComponent {
   private @Nullable CompactionPass unfinishedPass;
 
   private long passStartMs;
+  private long scanEndMs;
   private long passEndMs;
   private long retryDelayMs;
   private long passEndLogPosition;
@@ -175,6 +180,9 @@ public final class CompactionService implements BrokerComponent {
       store.setDeletionPaused(nowMs < deletionResumeMs);
       nextCheckMs = nowMs + CHECK_INTERVAL_MS;
       startPassIfDue(nowMs);
+    }
+    if (pass != null && !pass.isCopying()) {
+      scanEndMs = nowMs;
     }
     if (pass != null && pass.advancePass()) {
       finishPass(pass.getLinkCount(), nowMs);
@@ -292,6 +300,7 @@ public final class CompactionService implements BrokerComponent {
     return new LinkOptions(
         source,
         followsDeletion ? copyCost : DiskPolicy.findMinSegmentCopyCost(retainedShare),
+ (long) (meter.getCapacityBytes() * MAX_LINKED_SHARE),
         followsDeletion || DiskPolicy.computeCompactionSlack(retainedShare) <= 0
             ? 0
             : context.options().minLinkCount());
@@ -333,8 +342,9 @@ public final class CompactionService implements BrokerComponent {
   }
 
   private long computeDelayMs() {
-    return Math.clamp(
-        RETRY_DELAY_FACTOR * (passEndMs - passStartMs), MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
+    // The copy of a damaged file mostly waits for peers.
+    long durationMs = (store.hasDamagedFiles() ? scanEndMs : passEndMs) - passStartMs;
+    return Math.clamp(RETRY_DELAY_FACTOR * durationMs, MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
   }
 
   private long readMonotonicMs() {

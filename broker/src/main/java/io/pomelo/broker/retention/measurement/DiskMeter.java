@@ -46,6 +46,7 @@ public final class DiskMeter {
 
   public long getUsedBytes() {
     return countBytesFrom(log.getStartPosition())
+        - compacted.getSharedBytes(log.getStartPosition())
         + getRetiredQueueBytes()
         + compacted.getRetiredDiskBytes();
   }
