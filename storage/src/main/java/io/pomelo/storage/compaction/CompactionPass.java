@@ -135,8 +135,8 @@ public final class CompactionPass {
     return copy;
   }
 
-  public boolean isCopying() {
-    return phase == Phase.COPYING;
+  public boolean isScanning() {
+    return phase == Phase.COUNTING || phase == Phase.COLLECTING;
   }
 
   /** Returns the number of segments that this pass has linked so far. */

@@ -181,7 +181,7 @@ public final class CompactionService implements BrokerComponent {
       nextCheckMs = nowMs + CHECK_INTERVAL_MS;
       startPassIfDue(nowMs);
     }
-    if (pass != null && !pass.isCopying()) {
+    if (pass != null && pass.isScanning()) {
       scanEndMs = nowMs;
     }
     if (pass != null && pass.advancePass()) {
