@@ -152,8 +152,11 @@ public final class LogTimeSearch {
       if (!isVerifying) {
         verifyResult();
       } else {
-        // Segments are deleted whole, so no entry starts in a missing one and ends after it.
-        finishSearch(failure instanceof LogRangeException ? lowPosition : spanPosition);
+        // Segments are deleted whole, so no entry starts in a missing one and ends after it. The
+        // probe itself is missing if an imitated header in a linked segment has claimed too much.
+        boolean isProbeRead = probePosition - blockPosition >= Blocks.SIZE;
+        finishSearch(
+            failure instanceof LogRangeException && isProbeRead ? lowPosition : spanPosition);
       }
     }
 

@@ -169,7 +169,8 @@ final class RepairFixture {
     return group.getNodes().stream().flatMap(node -> listProblems(node).stream()).toList();
   }
 
-  private void sendBatches(int batchCount, int batchSize, List<String> bodies, IntFunction<TestMessage> factory) {
+  private void sendBatches(
+      int batchCount, int batchSize, List<String> bodies, IntFunction<TestMessage> factory) {
     for (int batch = 0; batch < batchCount; batch++) {
       List<TestMessage> messages =
           IntStream.range(bodies.size(), bodies.size() + batchSize).mapToObj(factory).toList();

@@ -1,7 +1,5 @@
 package io.pomelo.broker.retention;
 
-import io.pomelo.protocol.FormatVersion;
-import io.pomelo.storage.compaction.CompactedFileReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -14,6 +12,7 @@ import io.pomelo.broker.consumer.TestEntry;
 import io.pomelo.broker.core.BrokerEnvironment;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
@@ -30,6 +29,7 @@ import io.pomelo.raft.config.ScrubOptions;
 import io.pomelo.raft.machine.StateMachineFactory;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
+import io.pomelo.storage.compaction.CompactedFileReader;
 import io.pomelo.storage.log.LogOptions;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,7 +87,8 @@ public final class BrokerGroup implements BrokerEndpoint {
     this(creationOptions, options, FormatVersion.CURRENT);
   }
 
-  private BrokerGroup(ReplicaOptions creationOptions, ReplicaOptions options, int maxFormatVersion) {
+  private BrokerGroup(
+      ReplicaOptions creationOptions, ReplicaOptions options, int maxFormatVersion) {
     group = new SimulatedGroup<>(1, 3, creationOptions, BrokerGroup::createFactory);
     if (maxFormatVersion < FormatVersion.CURRENT) {
       // One node of an earlier release keeps the group at its version.

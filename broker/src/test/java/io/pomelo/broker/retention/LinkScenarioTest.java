@@ -9,11 +9,9 @@ import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.raft.simulation.SimulatedNode;
-import io.pomelo.storage.file.MemoryFileSystem.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

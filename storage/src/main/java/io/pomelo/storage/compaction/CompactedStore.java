@@ -1,7 +1,5 @@
 package io.pomelo.storage.compaction;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -21,8 +19,10 @@ import io.pomelo.storage.log.SegmentLayout;
 import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;

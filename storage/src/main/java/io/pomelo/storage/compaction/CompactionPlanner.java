@@ -358,7 +358,8 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   private boolean canLinkAnother() {
     LinkOptions links = limits.links();
     return linkedRanges.isEmpty()
-        || (links != null && (linkedRanges.size() + 1) * goal.fileBytes() <= links.maxLinkedBytes());
+        || (links != null
+            && (linkedRanges.size() + 1) * goal.fileBytes() <= links.maxLinkedBytes());
   }
 
   private boolean tryReserveBytes(long byteCount) {

@@ -11,4 +11,5 @@ import io.pomelo.storage.log.SegmentSource;
  *     precedes the deletion of their segments has them twice
  * @param minLinkCount this many segments stay linked while they have any live record
  */
-public record LinkOptions(SegmentSource source, double minCopyCost, long maxLinkedBytes, int minLinkCount) {}
+public record LinkOptions(
+    SegmentSource source, double minCopyCost, long maxLinkedBytes, int minLinkCount) {}

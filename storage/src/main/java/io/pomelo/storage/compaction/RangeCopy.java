@@ -77,7 +77,7 @@ final class RangeCopy implements ReadCallback {
     if (linkSource == null) {
       readNextBatch();
     } else {
-      linkSource.inspectSegment(range.start(), this::linkSegment, onFinished);
+      linkSource.inspectSegment(range.start(), this::linkSegment, this::abandonFiles);
     }
   }
 

@@ -84,7 +84,7 @@ final class ReadThroughReader implements RecordReader {
     if (file == null) {
       log.readVerifiedHeader(position, callback);
     } else {
-      readRecord(file, position, /* verifiesEntry= */ true, callback);
+      readFileHeader(file, position, /* isVerified= */ true, callback);
     }
   }
 
@@ -98,32 +98,32 @@ final class ReadThroughReader implements RecordReader {
     if (file == null) {
       log.readHeader(position, callback);
     } else {
-      readRecord(file, position, /* verifiesEntry= */ false, callback);
+      readFileHeader(file, position, /* isVerified= */ false, callback);
     }
   }
 
   /** Blocks. */
-  private ByteBuf findRecord(CompactedFile file, long position, boolean verifiesEntry)
+  private ByteBuf findHeader(CompactedFile file, long position, boolean isVerified)
       throws IOException {
     LinkedSegment segment = store.openSegment(file);
     ByteBuf record =
         segment == null
             ? CompactedFileReader.readRecord(fileSystem, store.resolveFile(file), file, position)
-            : segment.findRecord(position, verifiesEntry);
+            : segment.findHeader(position, isVerified);
     if (record == null) {
       throw CompactedFileReader.newMissingRecordException(position);
     }
     return record;
   }
 
-  private void readRecord(
-      CompactedFile file, long position, boolean verifiesEntry, ReadCallback callback) {
+  private void readFileHeader(
+      CompactedFile file, long position, boolean isVerified, ReadCallback callback) {
     Runnable unpinFile = store.pinFiles(Set.of(file));
     executors.executeIo(
         executors.coldRead(),
         () -> {
           try {
-            ByteBuf record = findRecord(file, position, verifiesEntry);
+            ByteBuf record = findHeader(file, position, isVerified);
             executors.replica().execute(() -> callback.onRead(record));
           } catch (IOException e) {
             executors

@@ -66,29 +66,31 @@ public final class LinkedSegment {
   }
 
   /**
-   * Returns the intact record at {@code position}, or null if the segment is intact there and has
-   * none. {@code verifiesEntry} also rejects a record that a lost write has exposed.
+   * Among the whole entries, this reads as {@link RecordReader#readHeader} or {@link
+   * RecordReader#readVerifiedHeader} does in the log. In an edge, it returns only an intact record,
+   * and null if none starts at {@code position}, because an entry's header may be missing there.
    */
-  public @Nullable ByteBuf findRecord(long position, boolean verifiesEntry) throws IOException {
+  public @Nullable ByteBuf findHeader(long position, boolean isVerified) throws IOException {
     if (!containsBytes(position, MessageRecord.HEADER_SIZE)) {
       return null;
     }
-    ByteBuf record = Unpooled.buffer();
-    int size;
+    ByteBuf content = Unpooled.buffer();
+    boolean isFound = isInWholeEntry(position);
     try (SegmentCursor cursor = new SegmentCursor(files)) {
-      cursor.readBytes(position, MessageRecord.HEADER_SIZE, MessageRecord.HEADER_SIZE, record);
-      size = MessageRecord.getSize(record, 0);
-      if (size > MessageRecord.HEADER_SIZE
+      cursor.readBytes(position, MessageRecord.HEADER_SIZE, MessageRecord.HEADER_SIZE, content);
+      int size = MessageRecord.getSize(content, 0);
+      if (!isFound
+          && size >= MessageRecord.HEADER_SIZE
           && size <= MessageRecord.MAX_SIZE
           && containsBytes(position, size)) {
-        cursor.readBytes(position, size, size, record.clear());
+        cursor.readBytes(position, size, size, content.clear());
+        isFound = MessageRecord.isIntact(content, 0, size);
       }
     }
-    boolean isIntact = record.writerIndex() == size && MessageRecord.isIntact(record, 0, size);
-    if (verifiesEntry || !isIntact) {
+    if (isVerified || !isFound) {
       verifyPosition(position);
     }
-    return isIntact ? record : null;
+    return isFound ? content : null;
   }
 
   /**
@@ -162,8 +164,12 @@ public final class LinkedSegment {
     return position >= layout.basePosition() && position <= layout.getEndPosition() - size;
   }
 
+  private boolean isInWholeEntry(long position) {
+    return position >= entriesPosition && position < tailPosition;
+  }
+
   private void verifyPosition(long position) throws IOException {
-    if (position >= entriesPosition && position < tailPosition) {
+    if (isInWholeEntry(position)) {
       verifyEntryAt(position);
     } else {
       verifyEdges();

@@ -99,7 +99,9 @@ final class LinkFixture {
     } while (executors.runAll());
   }
 
-  /** Extends the log by about {@code segmentCount}, with {@code liveCount} of each 12 records live. */
+  /**
+   * Extends the log by about {@code segmentCount}, with {@code liveCount} of each 12 records live.
+   */
   void appendSegments(int segmentCount, int liveCount) {
     long endPosition = log.getEndPosition() + (long) segmentCount * SEGMENT_BYTES;
     while (log.getEndPosition() < endPosition) {
@@ -132,7 +134,11 @@ final class LinkFixture {
             /* maxCopiedBytes= */ Long.MAX_VALUE,
             /* maxCopiedRecords= */ 200,
             log.getSegmentSize(),
-            new LinkOptions(log.getSegmentSource(), /* minCopyCost= */ 1.0 / 8, maxLinkedBytes, /* minLinkCount= */ 0));
+            new LinkOptions(
+                log.getSegmentSource(),
+                /* minCopyCost= */ 1.0 / 8,
+                maxLinkedBytes,
+                /* minLinkCount= */ 0));
     previousPass =
         new CompactionPass(
             store,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.CrashInjector;
 import io.pomelo.storage.file.MemoryFileSystem.Operation;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -191,14 +193,19 @@ class LinkedSegmentTest {
 
     node.liveRecords.forEach(
         (position, record) -> {
-          assertThat(node.runRead(callback -> reader.readHeader(position, callback)))
-              .isCompletedWithValue(record);
-          assertThat(node.runRead(callback -> reader.readVerifiedHeader(position, callback)))
-              .isCompletedWithValue(record);
-          assertThat(
-                  node.runRead(callback -> reader.readHeader(position + 1, callback)).exceptionNow())
-              .isInstanceOf(LogRangeException.class);
+          for (CompletableFuture<ByteBuf> read :
+              List.of(
+                  node.runRead(callback -> reader.readHeader(position, callback)),
+                  node.runRead(callback -> reader.readVerifiedHeader(position, callback)))) {
+            assertThat(read.join().slice(0, MessageRecord.HEADER_SIZE))
+                .isEqualTo(record.slice(0, MessageRecord.HEADER_SIZE));
+          }
+          node.runRead(callback -> reader.readVerifiedHeader(position + 1, callback));
         });
+    // The second segment starts inside an entry, whose header it lacks.
+    assertThat(
+            node.runRead(callback -> reader.readHeader(SEGMENT_BYTES + 8, callback)).exceptionNow())
+        .isInstanceOf(LogRangeException.class);
     assertThat(node.store.hasDamagedFiles()).isFalse();
   }
 
@@ -214,7 +221,8 @@ class LinkedSegmentTest {
     RecordReader reader = node.store.getRecordReader();
 
     // A record that continues in the next segment is read from its copy.
-    Map<Long, ByteBuf> records = node.liveRecords.subMap((long) SEGMENT_BYTES, 2L * SEGMENT_BYTES - 1100);
+    Map<Long, ByteBuf> records =
+        node.liveRecords.subMap((long) SEGMENT_BYTES, 2L * SEGMENT_BYTES - 1100);
     for (Map.Entry<Long, ByteBuf> record : records.entrySet()) {
       long position = record.getKey();
       long offset = position - SEGMENT_BYTES + position % 60;
@@ -223,7 +231,9 @@ class LinkedSegmentTest {
       assertThat(node.readRecords(Map.ofEntries(record)).exceptionNow())
           .isInstanceOf(CorruptionException.class)
           .hasMessageContaining(file.toString());
-      assertThat(node.runRead(callback -> reader.readHeader(position, callback)).exceptionNow())
+      assertThat(
+              node.runRead(callback -> reader.readVerifiedHeader(position, callback))
+                  .exceptionNow())
           .isInstanceOf(CorruptionException.class);
       assertThat(node.scrubStore()).flatMap(ScrubResult::failures).hasSize(1);
       assertThatThrownBy(() -> CompactedFileReader.verifyChecksums(node.fileSystem, file))

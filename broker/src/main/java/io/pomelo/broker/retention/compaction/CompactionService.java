@@ -300,7 +300,7 @@ public final class CompactionService implements BrokerComponent {
     return new LinkOptions(
         source,
         followsDeletion ? copyCost : DiskPolicy.findMinSegmentCopyCost(retainedShare),
- (long) (meter.getCapacityBytes() * MAX_LINKED_SHARE),
+        (long) (meter.getCapacityBytes() * MAX_LINKED_SHARE),
         followsDeletion || DiskPolicy.computeCompactionSlack(retainedShare) <= 0
             ? 0
             : context.options().minLinkCount());
