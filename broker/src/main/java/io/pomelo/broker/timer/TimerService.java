@@ -179,9 +179,9 @@ public final class TimerService implements BrokerComponent {
     return store.getPendingCount();
   }
 
-  /** Returns a scan that includes all live timers whose records are below {@code endPosition}. */
-  public ReferenceScan scanReferences(long endPosition) {
-    return store.scanReferences(endPosition);
+  /** Returns a scan that includes all live timers whose records start between the positions. */
+  public ReferenceScan scanReferences(long startPosition, long endPosition) {
+    return store.scanReferences(startPosition, endPosition);
   }
 
   /** See {@link ScheduleStore#searchTimers}. */

@@ -44,6 +44,7 @@ import io.pomelo.protocol.timer.CancelTimersRequest;
 import io.pomelo.protocol.timer.CancelTimersResponse;
 import io.pomelo.protocol.transaction.DecideTransactionsRequest;
 import io.pomelo.protocol.transaction.DecideTransactionsResponse;
+import io.pomelo.storage.compaction.PositionRange;
 import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.compaction.ScanStatus;
 import java.io.IOException;
@@ -550,7 +551,12 @@ class SealedQueueMergeTest {
     topic.sealQueues(1);
     long deferredPosition = topic.group.toPosition(topic.sendMessage("k1"));
     topic.raiseFormatVersion();
-    ReferenceScan scan = topic.group.getBroker().getLiveRecords().scanReferences(Long.MAX_VALUE);
+    ReferenceScan scan =
+        topic
+            .group
+            .getBroker()
+            .getLiveRecords()
+            .scanReferences(new PositionRange(0, Long.MAX_VALUE));
     Set<Long> positions = new HashSet<>();
     // These steps scan the held messages, and no queue.
     for (int step = 0; step < 2; step++) {

@@ -178,7 +178,7 @@ final class DeadTimerTest {
 
   private List<Long> scanReferences() throws IOException {
     List<Long> positions = new ArrayList<>();
-    ReferenceScan scan = getService().scanReferences(Long.MAX_VALUE);
+    ReferenceScan scan = getService().scanReferences(0, Long.MAX_VALUE);
     while (scan.advanceScan(
             (position, _, _) -> positions.add(node.getBroker().getRecordIds().toId(position)))
         != ScanStatus.COMPLETE) {

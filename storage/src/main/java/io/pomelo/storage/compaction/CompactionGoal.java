@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxCopiedBytes bounds the disk space of the pass
  * @param maxCopiedRecords bounds the memory of the pass
  * @param fileBytes the size at which a new file ends
+ * @param includesFiles whether the compacted files are counted too, and replaced if sparse or
+ *     damaged
  * @param links null if all live records are copied
  */
 public record CompactionGoal(
@@ -25,9 +27,10 @@ public record CompactionGoal(
     long maxCopiedBytes,
     long maxCopiedRecords,
     long fileBytes,
+    boolean includesFiles,
     @Nullable LinkOptions links) {
 
-  /** Creates a goal without links. */
+  /** Creates a goal that includes the files, without links. */
   public CompactionGoal(
       long startPosition,
       long requiredPosition,
@@ -46,6 +49,7 @@ public record CompactionGoal(
         maxCopiedBytes,
         maxCopiedRecords,
         fileBytes,
-        null);
+        /* includesFiles= */ true,
+        /* links= */ null);
   }
 }

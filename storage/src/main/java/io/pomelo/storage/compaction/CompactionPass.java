@@ -7,7 +7,7 @@ import io.pomelo.storage.log.SegmentSource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,9 +34,10 @@ public final class CompactionPass {
   private final CompactedStore store;
   private final CompactionGoal goal;
   private final CompactionPolicy policy;
-  private final LongFunction<ReferenceScan> scanFactory;
+  private final Function<PositionRange, ReferenceScan> scanFactory;
   private final StorageExecutors executors;
   private final CompactionPlanner planner;
+  private final boolean isContinuation;
   private final List<RangeCopy> copies = new ArrayList<>();
   private long[] rangeStarts = {};
   private Phase phase = Phase.COUNTING;
@@ -45,14 +46,14 @@ public final class CompactionPass {
   private int linkCount;
 
   /**
-   * {@code scanFactory} returns a scan that includes all references below a position. If {@code
+   * {@code scanFactory} returns a scan that includes all references into a range. If {@code
    * previous} has left a part of a large prefix, this pass continues it.
    */
   public CompactionPass(
       CompactedStore store,
       CompactionGoal goal,
       CompactionPolicy policy,
-      LongFunction<ReferenceScan> scanFactory,
+      Function<PositionRange, ReferenceScan> scanFactory,
       StorageExecutors executors,
       @Nullable CompactionPass previous) {
     this.store = store;
@@ -60,9 +61,11 @@ public final class CompactionPass {
     this.policy = policy;
     this.scanFactory = scanFactory;
     this.executors = executors;
-    if (previous != null
-        && !store.hasDamagedFiles()
-        && previous.planner.canContinue(store.getBoundary(), goal)) {
+    isContinuation =
+        previous != null
+            && !store.hasDamagedFiles()
+            && previous.planner.canContinue(store.getBoundary(), goal);
+    if (previous != null && isContinuation) {
       planner = previous.planner;
       scan = planCopies(planner.selectNextRanges(goal));
     } else {
@@ -73,7 +76,10 @@ public final class CompactionPass {
               store.getMinLinkPosition(),
               store.listFiles(),
               store::isDamaged);
-      scan = scanFactory.apply(goal.endPosition());
+      scan =
+          scanFactory.apply(
+              new PositionRange(
+                  goal.includesFiles() ? 0 : goal.startPosition(), goal.endPosition()));
     }
   }
 
@@ -118,7 +124,7 @@ public final class CompactionPass {
     rangeStarts = ranges.stream().mapToLong(PositionRange::start).toArray();
     phase = Phase.COLLECTING;
     return planner.needsReferences()
-        ? scanFactory.apply(ranges.getLast().end())
+        ? scanFactory.apply(new PositionRange(ranges.getFirst().start(), ranges.getLast().end()))
         : _ -> ScanStatus.COMPLETE;
   }
 
@@ -133,6 +139,11 @@ public final class CompactionPass {
       copy.addReference(last.position(), last.size(), last.checksum());
     }
     return copy;
+  }
+
+  /** Returns whether this pass has counted the compacted files, and selected all sparse ones. */
+  public boolean hasCoveredFiles() {
+    return !isContinuation && goal.includesFiles() && !planner.hasSkippedFiles();
   }
 
   public boolean isScanning() {

@@ -56,6 +56,7 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   private double prefixCopyCost = 1;
 
   private boolean hasCheapPrefix;
+  private boolean hasSkippedFiles;
 
   CompactionPlanner(
       CompactionGoal goal,
@@ -113,7 +114,7 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   List<PositionRange> selectRanges(CompactionPolicy policy) {
     long bestBoundary = findCheapestBoundary();
     hasCheapPrefix = bestBoundary > goal.startPosition() && prefixCopyCost >= 1;
-    for (int first = 0; first < files.size(); first++) {
+    for (int first = 0; goal.includesFiles() && first < files.size(); first++) {
       int end = first;
       boolean hasSparseFile = false;
       for (; end < files.size() && (isSparse(end) || isSmall(end)); end++) {
@@ -126,6 +127,11 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
     }
     selectLogPrefix(bestBoundary, policy);
     return ranges;
+  }
+
+  /** Returns whether the limits have left a sparse file for a later pass. */
+  boolean hasSkippedFiles() {
+    return hasSkippedFiles;
   }
 
   /** Returns whether the selected {@code range} is one segment, which is to be linked. */
@@ -206,7 +212,12 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
       boolean continuesRange = !ranges.isEmpty() && ranges.getLast().end() == start;
       // Copying a small file alone changes nothing, and could use up the limits of every pass.
       boolean isMerged = continuesRange || (region + 1 < endRegion && isSmall(region + 1));
-      if ((isMerged || isSparse(region)) && tryReserve(region)) {
+      if (!isMerged && !isSparse(region)) {
+        continue;
+      }
+      if (!tryReserve(region)) {
+        hasSkippedFiles = true;
+      } else {
         if (continuesRange) {
           start = ranges.removeLast().start();
         }

@@ -1,4 +1,4 @@
 package io.pomelo.storage.compaction;
 
 /** The records that start at or above the log position {@code start}, and below {@code end}. */
-record PositionRange(long start, long end) {}
+public record PositionRange(long start, long end) {}

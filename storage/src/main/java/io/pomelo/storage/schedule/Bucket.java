@@ -6,7 +6,9 @@ import io.pomelo.protocol.Wire;
 import java.util.Arrays;
 import java.util.List;
 
-/** The summary of one range of due times. All but its live count is replicated. */
+/**
+ * The summary of one range of due times. All but its live count and highest position is replicated.
+ */
 final class Bucket implements Encodable {
   private static final List<BucketKind> KINDS_BY_CODE = List.of(BucketKind.values());
 
@@ -19,6 +21,10 @@ final class Bucket implements Encodable {
   private final int queueId;
   private long pendingCount;
   private long lowestPosition = Long.MAX_VALUE;
+
+  /** An upper bound. It is not stored, so a restored bucket has none until it is drained. */
+  private long highestPosition = Long.MIN_VALUE;
+
   private long replayOffset;
   private long drainedAtMs;
 
@@ -50,6 +56,7 @@ final class Bucket implements Encodable {
     Bucket bucket = new Bucket(kind, startMs, widthMs, source.readInt(), source.readLong());
     bucket.pendingCount = source.readLong();
     bucket.lowestPosition = source.readLong();
+    bucket.highestPosition = Long.MAX_VALUE;
     bucket.drainedAtMs = source.readLong();
     bucket.countsBySecond = new int[Wire.readCount(source)];
     Arrays.setAll(bucket.countsBySecond, _ -> source.readInt());
@@ -144,6 +151,11 @@ final class Bucket implements Encodable {
     return lowestPosition;
   }
 
+  /** Returns false if no pending timer has its record in the range of positions. */
+  boolean mayReferenceRange(long startPosition, long endPosition) {
+    return lowestPosition < endPosition && highestPosition >= startPosition;
+  }
+
   /** Returns the offset below which all events have been fired (fine) or split off (coarse). */
   long getReplayOffset() {
     return replayOffset;
@@ -180,6 +192,7 @@ final class Bucket implements Encodable {
     pendingCount++;
     liveCount++;
     lowestPosition = Math.min(lowestPosition, position);
+    highestPosition = Math.max(highestPosition, position);
     if (kind == BucketKind.COARSE && pendingCount > SECOND_COUNT_THRESHOLD) {
       if (countsBySecond.length == 0) {
         countsBySecond = new int[getSecondIndex(getEndMs())];
@@ -194,6 +207,7 @@ final class Bucket implements Encodable {
 
   void markDrained(long endOffset, long nowMs) {
     lowestPosition = Long.MAX_VALUE;
+    highestPosition = Long.MIN_VALUE;
     replayOffset = endOffset;
     drainedAtMs = nowMs;
     aliasCount = 0;

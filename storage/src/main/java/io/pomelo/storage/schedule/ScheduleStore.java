@@ -130,15 +130,18 @@ public final class ScheduleStore {
     return table.getLowestPosition();
   }
 
-  /** Returns a scan that includes all live timers whose records are below {@code endPosition}. */
-  public ReferenceScan scanReferences(long endPosition) {
+  /** Returns a scan that includes all live timers whose records start between the positions. */
+  public ReferenceScan scanReferences(long startPosition, long endPosition) {
     // A replica of version 1 needs the records of dead timers, also in a snapshot from this one.
     Function<Bucket, BucketScan> scanFactory =
         context.isVersion2() ? scans::scanLiveTimers : scans::scanAllTimers;
     TimerTargetScan scan =
         new TimerTargetScan(
             table.getLayout(),
-            bucket -> bucket.getLowestPosition() < endPosition ? scanFactory.apply(bucket) : null);
+            bucket ->
+                bucket.mayReferenceRange(startPosition, endPosition)
+                    ? scanFactory.apply(bucket)
+                    : null);
     return visitor ->
         scan.visitEvents(
             (events, index, _) ->

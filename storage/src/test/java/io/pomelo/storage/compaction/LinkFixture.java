@@ -52,7 +52,9 @@ final class LinkFixture {
   double copyCost = 1;
   long maxLinkedBytes = Long.MAX_VALUE;
   boolean hasChecksums = true;
+  boolean includesFiles = true;
   int scanCount;
+  int scannedReferenceCount;
 
   private final RandomGenerator random = new SplittableRandom(1);
   private CheckpointStore checkpoints;
@@ -134,6 +136,7 @@ final class LinkFixture {
             /* maxCopiedBytes= */ Long.MAX_VALUE,
             /* maxCopiedRecords= */ 200,
             log.getSegmentSize(),
+            includesFiles,
             new LinkOptions(
                 log.getSegmentSource(),
                 /* minCopyCost= */ 1.0 / 8,
@@ -144,15 +147,17 @@ final class LinkFixture {
             store,
             goal,
             CompactionPolicy.IMMEDIATE,
-            _ -> this::scanReferences,
+            range -> visitor -> scanReferences(range, visitor),
             executors.getExecutors(),
             previousPass);
     return previousPass;
   }
 
-  private ScanStatus scanReferences(ReferenceScan.Visitor visitor) {
+  private ScanStatus scanReferences(PositionRange range, ReferenceScan.Visitor visitor) {
     scanCount++;
-    liveRecords.forEach(
+    Map<Long, ByteBuf> records = liveRecords.subMap(range.start(), range.end());
+    scannedReferenceCount += records.size();
+    records.forEach(
         (position, record) ->
             visitor.visitReference(position, record.readableBytes(), getChecksum(record)));
     return ScanStatus.COMPLETE;

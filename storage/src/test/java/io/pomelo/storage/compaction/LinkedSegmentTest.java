@@ -124,6 +124,24 @@ class LinkedSegmentTest {
   }
 
   @Test
+  void passOfTheLogAloneNeitherScansNorDropsTheCompactedRecords() {
+    node.appendSegments(6, 12);
+    node.appendSegments(3, 1);
+    node.compactLog();
+    int compactedCount = node.liveRecords.size();
+    node.appendSegments(3, 1);
+    node.includesFiles = false;
+    node.scannedReferenceCount = 0;
+
+    node.compactLog();
+
+    assertThat(node.scannedReferenceCount)
+        .isEqualTo(2 * (node.liveRecords.size() - compactedCount));
+    assertThat(node.store.getBoundary()).isEqualTo(node.log.getEndPosition());
+    node.assertRecordsIntact();
+  }
+
+  @Test
   void segmentWithTwoTermsOrAReferenceWithoutChecksumIsCopied() {
     node.hasChecksums = false;
     node.appendSegments(2, 12);
@@ -200,7 +218,7 @@ class LinkedSegmentTest {
             assertThat(read.join().slice(0, MessageRecord.HEADER_SIZE))
                 .isEqualTo(record.slice(0, MessageRecord.HEADER_SIZE));
           }
-          node.runRead(callback -> reader.readVerifiedHeader(position + 1, callback));
+          var _ = node.runRead(callback -> reader.readVerifiedHeader(position + 1, callback));
         });
     // The second segment starts inside an entry, whose header it lacks.
     assertThat(

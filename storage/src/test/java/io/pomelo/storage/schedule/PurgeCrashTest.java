@@ -116,7 +116,7 @@ final class PurgeCrashTest {
     @Override
     protected void startQuery() {
       if (scan == null && appliedCount == log.size()) {
-        scan = store.scanReferences(Long.MAX_VALUE);
+        scan = store.scanReferences(0, Long.MAX_VALUE);
         scanEndPosition = nextPosition;
         scannedPositions.clear();
       }

@@ -52,7 +52,14 @@ public final class CompactionService implements BrokerComponent {
   /** Replaces that bound while space is short, since sends may be refused until the next pass. */
   private static final long MAX_SHORTAGE_RETRY_DELAY_MS = 2000;
 
-  /** Multiplies that delay when the only purpose of a pass is to shrink the compacted files. */
+  // The compacted files can hold tens of millions of timers. While space is not short, the passes
+  // after one that has counted them cover only the log, for a multiple of its scans' duration.
+  private static final int FILE_COUNT_DELAY_FACTOR = 9;
+  private static final long MAX_FILE_COUNT_DELAY_MS = 120_000;
+
+  /**
+   * Multiplies the retry delay when the only purpose of a pass is to shrink the compacted files.
+   */
   private static final int MAINTENANCE_DELAY_FACTOR = 40;
 
   /**
@@ -94,6 +101,7 @@ public final class CompactionService implements BrokerComponent {
   private long scanEndMs;
   private long passEndMs;
   private long retryDelayMs;
+  private long nextFileCountMs = Long.MIN_VALUE;
   private long passEndLogPosition;
 
   /** The applied position of the latest maintenance pass. */
@@ -185,7 +193,7 @@ public final class CompactionService implements BrokerComponent {
       scanEndMs = nowMs;
     }
     if (pass != null && pass.advancePass()) {
-      finishPass(pass.getLinkCount(), nowMs);
+      finishPass(pass, nowMs);
     }
   }
 
@@ -264,6 +272,12 @@ public final class CompactionService implements BrokerComponent {
 
   private void startPass(long endPosition, double copyCost, long nowMs) {
     long segmentSize = context.logRetention().getSegmentSize();
+    boolean includesFiles =
+        nowMs >= nextFileCountMs
+            || endPosition <= releasedPosition
+            || followsDeletion
+            || store.hasDamagedFiles()
+            || diskUsage.isShortOfSpace();
     CompactionGoal goal =
         new CompactionGoal(
             releasedPosition,
@@ -278,6 +292,7 @@ public final class CompactionService implements BrokerComponent {
                     / 2),
             /* maxCopiedRecords= */ context.options().getCompactionMemoryBytes() / REFERENCE_BYTES,
             /* fileBytes= */ segmentSize,
+            includesFiles,
             createLinkOptions(copyCost));
     // No later pass would repeat a postponed one that follows a deletion.
     throttle.setPostponingAllowed(!followsDeletion);
@@ -306,9 +321,15 @@ public final class CompactionService implements BrokerComponent {
             : context.options().minLinkCount());
   }
 
-  private void finishPass(int linkCount, long nowMs) {
+  private void finishPass(CompactionPass finished, long nowMs) {
+    if (finished.hasCoveredFiles()) {
+      nextFileCountMs =
+          nowMs
+              + Math.min(
+                  FILE_COUNT_DELAY_FACTOR * (scanEndMs - passStartMs), MAX_FILE_COUNT_DELAY_MS);
+    }
     boolean hasChanged = store.needsCheckpoint();
-    unfinishedPass = hasChanged ? pass : null;
+    unfinishedPass = hasChanged ? finished : null;
     pass = null;
     passEndMs = nowMs;
     passEndLogPosition = context.logRetention().getEndPosition();
@@ -321,11 +342,11 @@ public final class CompactionService implements BrokerComponent {
       if (followsDeletion) {
         deletionPassMs = Math.min(deletionPassMs, nowMs);
       }
-      if (linkCount > 0) {
+      if (finished.getLinkCount() > 0) {
         LOGGER.info(
             RecoveryEvent.SEGMENTS_LINKED.getMarker(),
             "Compaction keeps {} segments in place",
-            linkCount);
+            finished.getLinkCount());
       }
       LOGGER.info(
           RecoveryEvent.LOG_COMPACTED.getMarker(),

@@ -5,6 +5,7 @@ import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.storage.compaction.CompactedStore;
+import io.pomelo.storage.compaction.PositionRange;
 import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.compaction.ScanStatus;
 import java.io.IOException;
@@ -77,17 +78,23 @@ public final class LiveRecords {
 
   /** Scans the references of held messages and pending timers. */
   public ReferenceScan scanHiddenReferences(long endPosition) {
+    return scanHiddenReferences(new PositionRange(0, endPosition));
+  }
+
+  private ReferenceScan scanHiddenReferences(PositionRange range) {
     return ReferenceScan.concatenateScans(
-        List.of(transactions::scanReferences, () -> timers.scanReferences(endPosition)));
+        List.of(
+            transactions::scanReferences, () -> timers.scanReferences(range.start(), range.end())));
   }
 
   /**
-   * Scans all references. A merge of queues moves them in any direction, so the scan then repeats.
+   * Scans at least the references into {@code range}. A merge of queues moves them in any
+   * direction, so the scan then repeats.
    */
-  public ReferenceScan scanReferences(long endPosition) {
+  public ReferenceScan scanReferences(PositionRange range) {
     return new ReferenceScan() {
       private long mergeCount = queues.getMerges().getFinishedCount();
-      private ReferenceScan scan = scanSources(endPosition);
+      private ReferenceScan scan = scanSources(range);
 
       @Override
       public ScanStatus advanceScan(Visitor visitor) throws IOException {
@@ -96,15 +103,15 @@ public final class LiveRecords {
           return status;
         }
         mergeCount = queues.getMerges().getFinishedCount();
-        scan = scanSources(endPosition);
+        scan = scanSources(range);
         return ScanStatus.YIELDED;
       }
     };
   }
 
   /** Scans the sources in the one direction in which references move between them. */
-  private ReferenceScan scanSources(long endPosition) {
+  private ReferenceScan scanSources(PositionRange range) {
     return ReferenceScan.concatenateScans(
-        List.of(() -> scanHiddenReferences(endPosition), () -> queues.scanReferences(endPosition)));
+        List.of(() -> scanHiddenReferences(range), () -> queues.scanReferences(range.end())));
   }
 }

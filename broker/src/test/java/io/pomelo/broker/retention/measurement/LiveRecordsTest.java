@@ -13,6 +13,7 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.compaction.CompactedStore;
+import io.pomelo.storage.compaction.PositionRange;
 import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.compaction.ScanStatus;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -68,7 +70,8 @@ class LiveRecordsTest {
     positions.addAll(transactions);
 
     Set<Long> reported = new HashSet<>();
-    ReferenceScan scan = newLiveRecords().scanReferences(fixture.log.getEndPosition());
+    ReferenceScan scan =
+        newLiveRecords().scanReferences(new PositionRange(0, fixture.log.getEndPosition()));
     for (int step = 0;
         scan.advanceScan((position, _, _) -> reported.add(position)) != ScanStatus.COMPLETE;
         step++) {
@@ -83,6 +86,41 @@ class LiveRecordsTest {
 
     assertThat(reported)
         .isEqualTo(positions.stream().map(fixture::toPosition).collect(Collectors.toSet()));
+  }
+
+  @Test
+  void scanOfARangeSkipsOnlyTheBucketsThatAreKnownToBeBelowIt() throws IOException {
+    long oldPosition = sendTimer(10_000);
+    long sharedOldPosition = sendTimer(20_000);
+    long newPosition = sendTimer(20_000);
+    assertThat(listPositionsFrom(newPosition)).contains(newPosition).doesNotContain(oldPosition);
+    assertThat(listPositionsFrom(sharedOldPosition)).contains(sharedOldPosition, newPosition);
+
+    fixture.publishCheckpoint();
+    fixture.restart();
+
+    assertThat(listPositionsFrom(oldPosition))
+        .containsExactlyInAnyOrder(oldPosition, sharedOldPosition, newPosition);
+  }
+
+  private long sendTimer(long delayMs) {
+    return fixture.toPosition(
+        producer.send(
+            TestMessage.of(orders, "key", "body")
+                .withDeliverAtMs(fixture.getWallTimeMs() + delayMs)));
+  }
+
+  private Set<Long> listPositionsFrom(long startPosition) throws IOException {
+    Set<Long> reported = new HashSet<>();
+    ReferenceScan scan =
+        fixture
+            .getBroker()
+            .getLiveRecords()
+            .scanReferences(new PositionRange(startPosition, Long.MAX_VALUE));
+    while (scan.advanceScan((position, _, _) -> reported.add(position)) != ScanStatus.COMPLETE) {
+      fixture.advanceMs(1);
+    }
+    return reported;
   }
 
   private LiveRecords newLiveRecords() throws IOException {
