@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Pending timers fill the oldest 40% of the disk, and other traffic passes behind them. */
 class LinkScenarioTest {
   private static final Duration DELAY = Duration.ofDays(30);
-  private static final int TIMERS_PER_BATCH = 30;
+  private static final int TIMERS_PER_BATCH = 8;
 
   private final List<String> bodies = new ArrayList<>();
   private BrokerGroup brokers;

@@ -45,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  * that was live at that checkpoint. Belongs to the replica thread, and only the constructor blocks.
  */
 public final class CompactedStore {
+  /** A link takes at most as long as a copy of the reciprocal share of its segment. */
+  static final int LINK_COST_DIVISOR = 4;
 
   private final FileSystem fileSystem;
   private final Path directory;
@@ -71,6 +73,7 @@ public final class CompactedStore {
   private long nextFileId;
   private long diskBytes;
   private long sharedBytes;
+  private long linkedBytes;
   private long writtenBytes;
   private long retiredDiskBytes;
   private long capturedCount;
@@ -152,6 +155,11 @@ public final class CompactedStore {
   /** Returns a counter of the bytes that this store has copied, also for unfinished files. */
   public long getWrittenBytes() {
     return writtenBytes;
+  }
+
+  /** As {@link #getWrittenBytes}, but each link counts as a short copy. */
+  public long getProgressBytes() {
+    return writtenBytes + linkedBytes / LINK_COST_DIVISOR;
   }
 
   /** Returns the size of each file's records, by the position of its first one. */
@@ -270,6 +278,7 @@ public final class CompactedStore {
   void linkFile(CompactedFile file, Path segmentFile, Consumer<@Nullable IOException> onFinished) {
     AtomicReference<@Nullable IOException> failure = new AtomicReference<>();
     Path link = resolveFile(file);
+    linkedBytes += file.length();
     submitWrite(
         () -> {
           // The task is repeated after a lack of space.

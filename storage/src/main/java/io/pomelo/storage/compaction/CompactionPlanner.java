@@ -234,8 +234,12 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
     if (bestBoundary > Math.max(targetPosition, goal.startPosition())
         && policy.shouldCopyPrefix(
             bestBoundary, position -> countLiveBytesBelow(position, _ -> true))) {
+      long denseBytes =
+          countLiveBytesBelow(bestBoundary, region -> isDense(region, prefixCopyCost));
       policy.onCopyPlanned(
-          countLiveBytesBelow(bestBoundary, region -> !isDense(region, prefixCopyCost)));
+          countLiveBytesBelow(bestBoundary, _ -> true)
+              - denseBytes
+              + denseBytes / CompactedStore.LINK_COST_DIVISOR);
       targetPosition = bestBoundary;
     }
     selectLogRegions(boundary);

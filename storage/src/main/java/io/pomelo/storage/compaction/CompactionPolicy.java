@@ -16,7 +16,10 @@ public interface CompactionPolicy {
     return true;
   }
 
-  /** Follows an agreement to copy a prefix. {@code byteCount} omits the records that links keep. */
+  /**
+   * Follows an agreement to copy a prefix. {@code byteCount} is in the unit of {@link
+   * CompactedStore#getProgressBytes}.
+   */
   default void onCopyPlanned(long byteCount) {}
 
   /** Returns whether the next batch may start. It is asked again at each poll until it agrees. */

@@ -19,12 +19,16 @@ record SegmentInspector(
   /** Most entries are shorter. The search for a header then finds its blocks in the page cache. */
   private static final int PREFETCHED_BYTES = 1 << 20;
 
+  /** An inspection reads about five entries, so a segment with fewer is as cheap to copy. */
+  private static final int MIN_ENTRY_COUNT = 8;
+
   @Override
   public boolean isLinkable(long basePosition) {
     long endPosition = basePosition + files.segmentSize();
     long entriesPosition = findEntriesPosition(basePosition);
     LogPoint nextPoint = index.findNextPoint(endPosition - 1);
     return entriesPosition < endPosition
+        && nextPoint.index() - index.findNextPoint(basePosition - 1).index() >= MIN_ENTRY_COUNT
         && endPosition <= log.getDurable().endPosition()
         && index.findNextPoint(entriesPosition).term() == nextPoint.term()
         && !log.getRepairableStore()
@@ -106,7 +110,7 @@ record SegmentInspector(
     long size = files.segmentSize();
     long endPosition = basePosition + size;
     RecordRead prefetch = new RecordRead(files, 1);
-    int prefetchedBytes = (int) Math.min(PREFETCHED_BYTES, size);
+    int prefetchedBytes = (int) Math.min(PREFETCHED_BYTES, size / MIN_ENTRY_COUNT);
     prefetch.addRecord(endPosition - prefetchedBytes, prefetchedBytes, ReferenceChecksum.ANY, 0);
     prefetch.prefetchRecords(allocator);
     EntryVerifier.Range last =

@@ -19,7 +19,10 @@ public interface SegmentSource {
    */
   record Candidate(Path file, SegmentLayout layout, BooleanSupplier isRetained) {}
 
-  /** Returns whether the segment is durable, has entries of one term, and has no known damage. */
+  /**
+   * Returns whether the segment is durable, has many entries and only one term, and has no known
+   * damage.
+   */
   boolean isLinkable(long basePosition);
 
   /** Reads and verifies the entries at the edges of a segment, and runs one callback later. */

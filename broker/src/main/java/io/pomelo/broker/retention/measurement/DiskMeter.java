@@ -79,9 +79,12 @@ public final class DiskMeter {
     return indexes.getProtectedDiskBytes() + timers.getProtectedDiskBytes();
   }
 
-  /** Returns a counter of the bytes that compaction has written. */
+  /**
+   * Returns a counter of the bytes that compaction has written, and of a share of those that it has
+   * linked.
+   */
   public long getCopiedBytes() {
-    return compacted.getWrittenBytes();
+    return compacted.getProgressBytes();
   }
 
   public long getCapacityBytes() {
