@@ -6,6 +6,7 @@ import io.pomelo.client.AdminClient;
 import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
 import io.pomelo.client.TopicSettings;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.ResolvePullRequest.ConsumerKind;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -94,6 +95,24 @@ class MergeScenarioTest {
     scenario.runForMs(15_000);
 
     assertThat(returnedBodies).as("order of returns").containsExactly("paid", "timer");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "upgrade-conversion-reorders-timers", message = "order of the timers")
+  void mergeKeepsTheDueTimeOrderOfAKeysTimers() {
+    scenario.workload.stopSending();
+    ScriptedTopic topic = new ScriptedTopic(scenario, TOPIC, 1);
+    topic.sendMessages(List.of(topic.buildMessage("later").delay(Duration.ofSeconds(8)).build()));
+    sealQueue();
+    topic.sendMessages(List.of(topic.buildMessage("earlier").delay(Duration.ofSeconds(1)).build()));
+    scenario.runForMs(10_000);
+
+    IntStream.range(0, 3).forEach(this::upgradeNode);
+    scenario.runUntil("the queues are merged", () -> haveSealedRangeCount(0));
+
+    assertThat(topic.startConsumer().awaitBodies(2))
+        .as("order of the timers")
+        .containsExactly("earlier", "later");
   }
 
   private void sealQueue() {
