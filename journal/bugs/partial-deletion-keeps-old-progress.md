@@ -11,3 +11,5 @@
   `#moveFromAGroupThatHasMissedARecreation...` failed before. `#importOfAnotherGroupRestartsNoMember` guards the trap.
 - **Cost:** A member that an isolated group has served meanwhile receives the skipped messages after later ones, and then those again.
 - **Remains:** If the group imports the subscription before any other creates it, the failed deletion is undone, and the old start holds everywhere.
+- **Wrong guess:** The test of the move was meant to reach the target's reset, and passes without it: a source that is cut off from the controller gets the metadata from other groups before
+  its handover. That reset covers only a creation that arrives during the handover, and has no test.
