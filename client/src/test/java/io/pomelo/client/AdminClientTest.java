@@ -57,6 +57,34 @@ class AdminClientTest {
   }
 
   @Test
+  void committedChangeSucceedsIfTheControllerReturnsWithinTheRequestTimeout() {
+    CompletableFuture<TopicMetadata> creation = createTopicAndLoseController();
+    cluster.runtime.advanceMs(5000);
+    cluster.groups.get(1).electLeader(5);
+
+    assertThat(cluster.awaitResult(creation).name()).isEqualTo("payments");
+  }
+
+  @Test
+  void committedChangeIsReportedIfTheControllerStaysUnreachable() {
+    assertThat(
+            cluster.awaitFailure(
+                createTopicAndLoseController(), PomeloException.class, ErrorCode.TIMEOUT))
+        .hasMessageContaining("the change is committed");
+  }
+
+  private CompletableFuture<TopicMetadata> createTopicAndLoseController() {
+    cluster.scriptOnce(
+        FrameType.CREATE_TOPIC,
+        (request, body, handler) -> {
+          cluster.createTopic("payments", 0, 1);
+          request.sendResponse(new MetadataChangeResponse(cluster.controllerMetadata.getVersion()));
+          cluster.groups.get(1).electLeader(FakeCluster.NO_LEADER);
+        });
+    return admin.createTopicAsync("payments", 8, TopicSettings.NONE);
+  }
+
+  @Test
   void refusesInvalidTopicNameWithoutRequest() {
     cluster.awaitFailure(
         admin.deleteTopicAsync("a/b"), PomeloException.class, ErrorCode.INVALID_ARGUMENT);

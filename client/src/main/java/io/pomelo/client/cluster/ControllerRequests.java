@@ -21,6 +21,8 @@ public final class ControllerRequests {
   /** A change's first version, and metadata that includes it and possibly later changes. */
   public record AppliedChange(long version, ClusterMetadata metadata) {}
 
+  private static final Duration LOOKUP_RETRY_DELAY = Duration.ofMillis(100);
+
   private final ClusterClient cluster;
   private final Duration timeout;
 
@@ -111,7 +113,8 @@ public final class ControllerRequests {
       sendRequest(
           new Call<>(type, requestFactory.apply(operationId), MetadataChangeResponse::decode),
           Callback.of(
-              response -> loadVersion(response.metadataVersion(), callback), this::onFailure));
+              response -> loadVersion(response.metadataVersion(), deadlineNanos, callback),
+              this::onFailure));
     }
 
     @Override
@@ -138,7 +141,8 @@ public final class ControllerRequests {
                 callback::onFailure));
   }
 
-  private void loadVersion(long version, Callback<AppliedChange> callback) {
+  /** A lookup ends at its first failure to reach the controller, so it is repeated. */
+  private void loadVersion(long version, long deadlineNanos, Callback<AppliedChange> callback) {
     cluster
         .getMetadataCache()
         .loadMetadata(
@@ -150,6 +154,12 @@ public final class ControllerRequests {
                 metadata -> {
                   if (metadata.getVersion() >= version) {
                     callback.onResponse(new AppliedChange(version, metadata));
+                  } else if (getMonotonicNanos() - deadlineNanos < 0) {
+                    cluster
+                        .getRuntime()
+                        .schedule(
+                            LOOKUP_RETRY_DELAY,
+                            () -> loadVersion(version, deadlineNanos, callback));
                   } else {
                     callback.onFailure(
                         new RequestException(
