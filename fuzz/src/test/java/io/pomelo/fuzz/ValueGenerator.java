@@ -11,6 +11,7 @@ import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
+import io.pomelo.storage.log.SegmentLayout;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
@@ -76,6 +77,8 @@ final class ValueGenerator {
           new QueueRange(generateInt(), generateInt(), random.nextInt(1, 1000), HashRange.ALL)
               .openAt(generateInt(), generateInt(), generateInt());
       case "TopicMetadata" -> generateTopic();
+      case "SegmentLayout" -> generateLayout();
+      case "CompactedFile" -> generateCompactedFile(valueClass);
       case "BootstrapPlan" -> generatePlan();
       case "Move", "IndexPart", "Local" ->
           generateValue(chooseElement(List.of(valueClass.getPermittedSubclasses())));
@@ -84,6 +87,36 @@ final class ValueGenerator {
               ? chooseElement(List.of(valueClass.getEnumConstants()))
               : generateRecord(valueClass);
     };
+  }
+
+  private SegmentLayout generateLayout() {
+    long size = random.nextLong(1, 1L << 30);
+    long entriesOffset = random.nextLong(size);
+    return new SegmentLayout(
+        size * random.nextInt(1 << 30),
+        size,
+        entriesOffset,
+        random.nextLong(entriesOffset, size + 1),
+        random.nextLong(Long.MAX_VALUE),
+        random.nextLong(1L << Integer.SIZE));
+  }
+
+  /** The layout of a linked file determines its other fields. Any other file has a page. */
+  private Object generateCompactedFile(Class<?> type) {
+    SegmentLayout layout = random.nextBoolean() ? generateLayout() : null;
+    long[] values = random.longs(5, 1, Long.MAX_VALUE).toArray();
+    if (layout != null) {
+      values = new long[] {values[0], layout.basePosition(), layout.size(), 0, layout.size()};
+    }
+    try {
+      Constructor<?> constructor =
+          type.getDeclaredConstructor(
+              long.class, long.class, long.class, long.class, long.class, SegmentLayout.class);
+      constructor.setAccessible(true);
+      return constructor.newInstance(values[0], values[1], values[2], values[3], values[4], layout);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot construct " + type, e);
+    }
   }
 
   String generateString() {
