@@ -75,7 +75,8 @@ public final class MessageCounter {
   }
 
   /**
-   * Counts the messages in {@code ranges}. It estimates what is not cached from the hash ranges.
+   * Counts the messages in {@code ranges}. It estimates what is not cached from the hash ranges. A
+   * range may start at -1, as for a queue whose move has not started.
    */
   public long countMessages(int queueId, List<OffsetRange> ranges) {
     QueueLayout layout = indexStore.getLayout(queueId);
@@ -91,7 +92,9 @@ public final class MessageCounter {
         count +=
             chunk == null
                 ? (double) (end - offset) * layout.estimateDensity(offset)
-                : chunk.get((int) (offset - chunkStart), (int) (end - chunkStart)).cardinality();
+                : chunk
+                    .get((int) Math.max(0, offset - chunkStart), (int) (end - chunkStart))
+                    .cardinality();
         offset = end;
       }
     }
