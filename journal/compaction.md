@@ -75,7 +75,7 @@ Beside [44 million pending timers](replica-ceiling.md#44-million-pending-timers)
 
 | Option | Result |
 |---|---|
-| Keep dense segments in place, as links among the compacted files | Not built. It copies nothing, but changes recycling, repair, snapshots and the format |
+| Keep dense segments in place, as links among the compacted files | [Built later](log-holes.md). It copies nothing, but changes recycling, repair, snapshots and the format |
 | More references in a pass | Not built; at most twice as many fit its memory |
 | Reuse the first pass's counts, which never rise | Kept. A pass of 654 MB takes 6 to 7 s; the first, which counts, 14 s |
 | Add the log's growth during the copy to the share that starts and paces it | Kept. It assumes 200,000 timers a second; 300,000 were measured |

@@ -1,8 +1,8 @@
-# Compaction copies a log of live timers too slowly (partly fixed)
+# Compaction copies a log of live timers too slowly
 
 - **Found by:** `benchmarks/run order-backlog`, which is the order pipeline beside 44 million pending timers.
-- **Symptom:** Sends stalled from 140 s on, and 1.3 million failed.
-- **Cause:** The oldest 14 GB of the log are all live, and compaction must copy them before it frees anything behind them. It started too late, and counted all references in each pass.
-- **Fix:** It [starts earlier and counts once](../compaction.md#a-prefix-of-live-timers). That run now has no failed send.
-- **Open:** Sends still wait, and can time out, if the budget cannot hold the traffic during the copy, as in `DISK_BUDGET=20GiB benchmarks/run timer-burst`. Only keeping live segments in place would avoid that.
-- **Test:** `CompactedStoreTest#largePrefixIsCountedOnceAndKeepsTheMemoryLimit` and `DiskPolicyTest`. Only the benchmarks show the earlier start and the open case.
+- **Symptom:** Sends stalled from 140 s on, and 1.3 million failed. In `timer-burst`, 0.8 million timed out with `DISK_FULL`'s message at 84% of the budget.
+- **Cause:** The oldest 11 to 14 GB of the log are all live, and compaction had to copy them before it freed anything behind them. Sends were paced to that copy.
+- **Fix:** From format version 5, such segments [stay in place](../log-holes.md). [Starting earlier and counting once](../compaction.md#a-prefix-of-live-timers) had not been enough.
+- **Remains:** A group below version 5, or on a file system without hard links, still copies.
+- **Test:** `LinkScenarioTest`, whose traffic a copying group refuses, and `LinkedSegmentTest`.
