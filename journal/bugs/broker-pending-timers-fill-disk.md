@@ -10,6 +10,6 @@
   explicit quota would have refused topics that work today.
 - **Test:** `SendRefusalTest#pendingTimersOfOneTopicLeaveOtherTopicsWritable`, `#halfMessagesOfOneTopicLeaveOtherTopicsWritable` and
   `#timersAreRefusedUnderANewLeaderUntilTheEarlierOnesAreCancelled`.
-- **Cost:** One topic's timers stop at 53% of the capacity instead of 90%, unless its `--backlog-quota` is higher. A leader that retains over 40% of the capacity reads all schedule events
+- **Cost:** One topic's timers stop at 53% of the capacity ([now 67%](broker-pending-size-lags.md)) instead of 90%, unless its `--backlog-quota` is higher. A leader that retains over 40% of the capacity reads all schedule events
   after its election and after each 1/64 of the capacity in unpublished log. While timers exceed that size, it reads them for 1% of the time, or 20% during
   a refusal. It was not measured.

@@ -55,6 +55,7 @@ public final class TimerService implements BrokerComponent {
   private final CancellationHandler cancellations;
   private final TimerSink firingSink = new FiringSink();
   private final HistoryWeights historyWeights = new HistoryWeights();
+  private final ScheduledBytes scheduledBytes = new ScheduledBytes();
   private long nextReadMs = Long.MIN_VALUE;
   private long firedAsLeaderCount;
   private long firedSincePollCount;
@@ -161,6 +162,10 @@ public final class TimerService implements BrokerComponent {
         checksum,
         tagHash,
         keyHash);
+    TopicMetadata topic = queueTable.findTopic(queueId, position);
+    if (topic != null) {
+      scheduledBytes.addBytes(topic.topicId(), size);
+    }
     moves.addHeldAlias(deliverAtMs, position);
     boolean wasCancelledWhileHeld = heldTimers.removeTimer(position);
     if (wasCancelledWhileHeld) {
@@ -240,6 +245,10 @@ public final class TimerService implements BrokerComponent {
   public long estimateHistoryBytes(int topicId) {
     historyWeights.limitTotal(store.getEventDiskBytes());
     return historyWeights.getBytes(topicId);
+  }
+
+  public ScheduledBytes getScheduledBytes() {
+    return scheduledBytes;
   }
 
   public long getRetiredDiskBytes() {
@@ -353,6 +362,7 @@ public final class TimerService implements BrokerComponent {
     TopicMetadata topic = queueTable.findTopic(queueId, position);
     if (topic != null) {
       historyWeights.addTimer(topic.topicId());
+      scheduledBytes.addBytes(topic.topicId(), -size);
     }
     long fullKeyHash = routingHashes.getKeyHash(queueId, position, checksum, keyHash);
     if (moves.tracksDropsAt(position)

@@ -51,6 +51,35 @@ class SendRefusalTest {
     brokers.sendTraffic(0.01);
   }
 
+  /** A pass over tens of millions of timers takes seconds, and is followed by a longer pause. */
+  @Test
+  void timersAreRefusedAtTheirLimitWhileTheirMeasurementIsDelayed() {
+    TestMessage[] batch = new TestMessage[32];
+    Arrays.fill(
+        batch,
+        TestMessage.of(brokers.createTopic("reminders", TopicConfig.DEFAULT), "a", "x".repeat(950))
+            .withDeliverAtMs(brokers.getWallTimeMs() + 3_600_000));
+    long storedBytes = 0;
+    ProduceResponse response;
+    do {
+      response = brokers.producer.sendBatch(batch);
+      storedBytes += batch.length * 1024L;
+      brokers
+          .group
+          .awaitLeader()
+          .getExecutors()
+          .coldRead
+          .setPaused(storedBytes > BUDGET_BYTES * 45 / 100);
+      brokers.group.runFor(100);
+    } while (response.rejections().isEmpty());
+
+    assertThat(response.rejections().getFirst().message()).contains("pending timers");
+    assertThat(response.rejections().getFirst().errorCode())
+        .isEqualTo(ErrorCode.BACKLOG_QUOTA_EXCEEDED);
+    // The limit of 67% includes the journal and the padding of the schedule queues.
+    assertThat(100 * storedBytes / BUDGET_BYTES).isBetween(58L, 67L);
+  }
+
   @Test
   void halfMessagesOfOneTopicLeaveOtherTopicsWritable() {
     TopicMetadata orders = brokers.createTopic("orders", TopicConfig.DEFAULT);

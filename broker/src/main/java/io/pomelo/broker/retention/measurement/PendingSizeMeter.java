@@ -2,6 +2,7 @@ package io.pomelo.broker.retention.measurement;
 
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.timer.ScheduledBytes;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.HeldMessageScan;
 import io.pomelo.broker.transaction.TransactionService;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Measures each topic's <i>pending</i> messages during one term of leadership: its live timers, its
  * half messages and the messages behind those. A pass reads all timers, so it runs only when their
- * size may have changed by a noticeable part of the capacity.
+ * size may have changed by a noticeable part of the capacity. The timers that were scheduled since
+ * the start of the last pass are added to its result.
  */
 public final class PendingSizeMeter {
   private static final Logger LOGGER = LoggerFactory.getLogger(PendingSizeMeter.class);
@@ -30,6 +33,7 @@ public final class PendingSizeMeter {
   private static final double MIN_RETAINED_SHARE = 0.40;
 
   private static final int PASSES_PER_CAPACITY = 64;
+  private static final int REPORTS_PER_CAPACITY = 256;
 
   // The pause after a pass, as a multiple of its duration. The log's growth shows no cancellation
   // or deletion, so those are found by the periodic passes, which are frequent at a quota.
@@ -49,6 +53,8 @@ public final class PendingSizeMeter {
   private long totalBytes;
   private long resultUnpublishedBytes;
   private long resultEventBytes;
+  private ScheduledBytes resultScheduledBytes = new ScheduledBytes();
+  private long reportedGrowthBytes;
 
   // The running or the last pass.
   private Long2LongHashMap partialBytesByTopicId = new Long2LongHashMap(0);
@@ -56,6 +62,8 @@ public final class PendingSizeMeter {
   private long partialEventBytes;
   private long nextHeldRow;
   private long startUnpublishedBytes;
+  private long startPosition;
+  private ScheduledBytes startScheduledBytes = new ScheduledBytes();
   private long startNanos;
   private long endNanos;
 
@@ -76,7 +84,9 @@ public final class PendingSizeMeter {
     return hasResult;
   }
 
-  /** Returns the last pass's result, adjusted for what has become visible since. */
+  /**
+   * Returns the last pass's result, adjusted for what has been scheduled or become visible since.
+   */
   public PendingSizes getSizes() {
     List<TopicMetadata> topics = queues.getMetadata().listTopics();
     LongSummaryStatistics history =
@@ -86,26 +96,44 @@ public final class PendingSizeMeter {
             .summaryStatistics();
     Long2LongHashMap weightsByTopicId = new Long2LongHashMap(0);
     long measuredBytes = 0;
+    long growthBytes = 0;
     for (TopicMetadata topic : topics) {
       long topicBytes = bytesByTopicId.get(topic.topicId());
       measuredBytes += topicBytes;
+      long topicGrowthBytes = getGrowthBytes(counters -> counters.getTopicBytes(topic.topicId()));
+      growthBytes += topicGrowthBytes;
       // The busy topics share one limit on history. Separate ones would add up to a full disk.
       long historyBytes = timers.estimateHistoryBytes(topic.topicId());
       boolean isBusy = (double) historyBytes >= history.getAverage() / 2;
-      long weight = topicBytes + (isBusy ? history.getSum() : historyBytes);
+      long weight = topicBytes + topicGrowthBytes + (isBusy ? history.getSum() : historyBytes);
       if (weight > 0) {
         weightsByTopicId.put(topic.topicId(), weight);
       }
     }
     return new PendingSizes(
-        Math.max(0, measuredBytes - getReleasedBytes()) + getSharedBytes(),
+        Math.max(0, measuredBytes - getReleasedBytes())
+            + Math.min(growthBytes, getGrowthBytes(ScheduledBytes::getTotalBytes))
+            + getSharedBytes(),
         weightsByTopicId,
-        measuredBytes + history.getSum());
+        measuredBytes + growthBytes + history.getSum());
   }
 
   /** Returns the size of the pending records without their schedule events; 0 without a result. */
   public long getRecordBytes() {
-    return hasResult ? Math.max(0, totalBytes - resultEventBytes - getReleasedBytes()) : 0;
+    return hasResult
+        ? Math.max(0, totalBytes - resultEventBytes - getReleasedBytes())
+            + getGrowthBytes(ScheduledBytes::getTotalBytes)
+        : 0;
+  }
+
+  /** Returns by how much a counter has risen since the start of the last pass. */
+  private long getGrowthBytes(ToLongFunction<ScheduledBytes> counter) {
+    return hasResult
+        ? Math.max(
+            0,
+            counter.applyAsLong(timers.getScheduledBytes())
+                - counter.applyAsLong(resultScheduledBytes))
+        : 0;
   }
 
   /** Returns what schedule queues take beyond the topics' sizes: history, journal and padding. */
@@ -124,6 +152,17 @@ public final class PendingSizeMeter {
    */
   public boolean advanceMeasurement(
       long capacityBytes, long retainedBytes, boolean isQuotaReached) {
+    boolean hasChanged = advancePassIfDue(capacityBytes, retainedBytes, isQuotaReached);
+    long growthBytes = getGrowthBytes(ScheduledBytes::getTotalBytes);
+    if (hasChanged
+        || Math.abs(growthBytes - reportedGrowthBytes) > capacityBytes / REPORTS_PER_CAPACITY) {
+      reportedGrowthBytes = growthBytes;
+      return true;
+    }
+    return false;
+  }
+
+  private boolean advancePassIfDue(long capacityBytes, long retainedBytes, boolean isQuotaReached) {
     if (timerScan == null
         && !isQuotaReached
         && retainedBytes < (long) (capacityBytes * MIN_RETAINED_SHARE)) {
@@ -139,6 +178,8 @@ public final class PendingSizeMeter {
       partialEventBytes = 0;
       nextHeldRow = 0;
       startUnpublishedBytes = getUnpublishedBytes();
+      startPosition = context.logRetention().getEndPosition();
+      startScheduledBytes = timers.getScheduledBytes().copyCounters();
       startNanos = context.clock().getMonotonicNanos();
     }
     if (timerScan == null) {
@@ -167,6 +208,7 @@ public final class PendingSizeMeter {
     hasResult = true;
     resultUnpublishedBytes = startUnpublishedBytes;
     resultEventBytes = partialEventBytes;
+    resultScheduledBytes = startScheduledBytes;
     bytesByTopicId = partialBytesByTopicId;
     totalBytes = bytesByTopicId.values().stream().mapToLong(Long::longValue).sum();
     return hasChanged;
@@ -210,8 +252,11 @@ public final class PendingSizeMeter {
         Math.max(
             context.dispatcher().getCommandTimestampMs(), context.log().getMajorityWallTimeMs()),
         (queueId, position, recordBytes, eventBytes) -> {
-          partialEventBytes += eventBytes;
-          addMessage(queueId, position, recordBytes + eventBytes);
+          // A later timer counts as growth.
+          if (position < startPosition) {
+            partialEventBytes += eventBytes;
+            addMessage(queueId, position, recordBytes + eventBytes);
+          }
         });
   }
 

@@ -25,7 +25,7 @@ import java.util.List;
  * younger   the automatic quota, or the explicit refuse             refuse
  * than min- one if that is larger
  * retention
- * pending   2/3 of what others leave of 80%     refuse pending      refuse pending
+ * pending   5/6 of what others leave of 80%     refuse pending      refuse pending
  * </pre>
  *
  * The automatic quota is 2/3 of what the other topics leave of 70% of the capacity. The largest
@@ -42,6 +42,9 @@ public final class QuotaPolicy {
 
   /** Above the backlogs' share, so that stalled topics stop no other topic's timers. */
   private static final double TOTAL_PENDING_SHARE = 0.80;
+
+  /** Higher than for a backlog, since one topic of timeouts can rightly take most of the disk. */
+  private static final double AVAILABLE_PENDING_SHARE_PER_TOPIC = 5.0 / 6;
 
   /**
    * Moves lower the backlogs' quotas only beyond this share. A source that has given up nearly all
@@ -248,7 +251,8 @@ public final class QuotaPolicy {
     long defaultBytes =
         computeShareBytes(
             capacityBytes,
-            (long) (capacityBytes * TOTAL_PENDING_SHARE) - (occupiedBytes - topicBytes));
+            (long) (capacityBytes * TOTAL_PENDING_SHARE) - (occupiedBytes - topicBytes),
+            AVAILABLE_PENDING_SHARE_PER_TOPIC);
     long quotaBytes = Math.max(topic.config().backlogQuotaBytes(), Blocks.alignUp(defaultBytes));
     if (topicBytes > quotaBytes) {
       violations.add(
@@ -298,13 +302,13 @@ public final class QuotaPolicy {
       MessageSizes messages, long capacityBytes, long unusedDiskBytes) {
     long usedBytes = messages.diskBytes();
     double recordShare = usedBytes == 0 ? 1 : (double) messages.recordBytes() / (double) usedBytes;
-    long diskBytes = computeShareBytes(capacityBytes, unusedDiskBytes + usedBytes);
+    long diskBytes =
+        computeShareBytes(capacityBytes, unusedDiskBytes + usedBytes, AVAILABLE_SHARE_PER_TOPIC);
     return Blocks.alignUp((long) ((double) diskBytes * recordShare));
   }
 
-  private static long computeShareBytes(long capacityBytes, long availableBytes) {
-    return (long)
-        Math.max(capacityBytes * MIN_QUOTA_SHARE, availableBytes * AVAILABLE_SHARE_PER_TOPIC);
+  private static long computeShareBytes(long capacityBytes, long availableBytes, double share) {
+    return (long) Math.max(capacityBytes * MIN_QUOTA_SHARE, availableBytes * share);
   }
 
   private long getOutageSpaceBytes(long capacityBytes) {

@@ -35,9 +35,9 @@ class QuotaPolicyTest {
     "guaranteed, 46, REFUSE, ''",
     "guaranteed, 47, REFUSE, <",
     "guaranteed, 47, DROP, <",
-    "pending, 53, REFUSE, ''",
-    "pending, 54, REFUSE, @",
-    "pending, 54, DROP, @"
+    "pending, 66, REFUSE, ''",
+    "pending, 67, REFUSE, @",
+    "pending, 67, DROP, @"
   })
   void decidesByRow(String row, long percentage, BacklogPolicy policy, String expected) {
     long byteCount = percentage * PERCENT_BYTES;
