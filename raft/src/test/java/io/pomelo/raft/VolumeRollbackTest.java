@@ -7,6 +7,7 @@ import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.raft.message.VoteRequest;
+import io.pomelo.raft.message.VoteResponse;
 import io.pomelo.raft.simulation.SimulatedNode;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -162,6 +163,43 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
     assertLogKeptAfterPrefixDeletion(/* repeatsTerm= */ true);
   }
 
+  @Test
+  @ExpectedFailure(bug = "rollback-repeated-term-has-equal-first-entry", message = "the log is kept")
+  void divergedLogIsKeptIfBothLeadersOfItsTermBeganAtTheSameUptime() throws IOException {
+    rollBackFollower(
+        () -> {
+          leader.kill();
+          electAtFixedUptime(leader);
+          commitLostCommands(/* beginsTerm= */ false);
+        });
+    forgetLostCommands();
+    group.forgetLeaders();
+    follower.start();
+    electAtFixedUptime(otherFollower);
+    assertThat(otherFollower.getStatus().term()).isEqualTo(lostCommit.term());
+
+    assertOldLeaderKeepsLogAfterPrefixDeletion();
+  }
+
+  /** Starts {@code candidate}, and pauses it so that it counts the deciding vote after 5 s. */
+  private void electAtFixedUptime(SimulatedNode<CheckedMachine> candidate) {
+    group
+        .getNetwork()
+        .setFilter(
+            (header, _, message) -> {
+              if (message instanceof VoteResponse vote && vote.isGranted() && !vote.isPreVote()) {
+                candidate.setPaused(true);
+              }
+              return header.nodeId() == candidate.getNodeId() || !(message instanceof VoteRequest);
+            });
+    candidate.start();
+    long uptimeMs = group.runUntil("the vote is granted", 5000, () -> !candidate.isRunning());
+    group.runFor(5000 - uptimeMs);
+    candidate.setPaused(false);
+    group.awaitLeader();
+    group.getNetwork().setFilter((_, _, _) -> true);
+  }
+
   private void assertLogKeptAfterPrefixDeletion(boolean repeatsTerm) throws IOException {
     rollBackFollower(/* beginsTerm= */ repeatsTerm);
     forgetLostCommands();
@@ -170,6 +208,10 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
     }
     follower.start();
     otherFollower.start();
+    assertOldLeaderKeepsLogAfterPrefixDeletion();
+  }
+
+  private void assertOldLeaderKeepsLogAfterPrefixDeletion() {
     fixture.setLoadEnabled(true);
     List<SimulatedNode<CheckedMachine>> survivors = List.of(follower, otherFollower);
     group.runUntil(
@@ -193,10 +235,14 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
   }
 
   private void rollBackFollower(boolean beginsTerm) throws IOException {
+    rollBackFollower(() -> commitLostCommands(beginsTerm));
+  }
+
+  private void rollBackFollower(Runnable commitCommands) throws IOException {
     settleLog();
     otherFollower.kill();
     SimulatedNode.DiskImage image = follower.copyDisk();
-    commitLostCommands(beginsTerm);
+    commitCommands.run();
     leader.kill();
     follower.restoreDisk(image, /* isInPlace= */ true);
     // Drops the messages in flight, which could reveal the rollback.
