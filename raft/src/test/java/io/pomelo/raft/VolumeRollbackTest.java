@@ -164,7 +164,6 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "rollback-repeated-term-has-equal-first-entry", message = "the log is kept")
   void divergedLogIsKeptIfBothLeadersOfItsTermBeganAtTheSameUptime() throws IOException {
     rollBackFollower(
         () -> {

@@ -51,6 +51,12 @@ public final class Leader implements RoleState {
   /** The end of this term's first entry. Earlier entries commit only together with it. */
   private final long firstEntryEndPosition;
 
+  /**
+   * Distinguishes this leader's entries from those of another leader of the same term, which a
+   * rollback allows. Their first entries can otherwise be equal, including the timestamp.
+   */
+  private final int entryNonce;
+
   /** The entry that collects proposals; empty while there are none. */
   private final ByteBuf openEntry;
 
@@ -84,6 +90,7 @@ public final class Leader implements RoleState {
     diskTransfer = new DiskTransferPolicy(context, log, positions, health, quorum);
     pacer = new CommitPacer(readMonotonicNanos());
     versionNegotiation = new VersionNegotiation(context, log, persistentState, group, this);
+    entryNonce = Long.hashCode(readMonotonicNanos()) + context.identity().nodeId();
     openEntry = context.environment().allocator().buffer();
     appendMembershipEntry();
     firstEntryEndPosition = log.getEndPosition();
@@ -144,7 +151,8 @@ public final class Leader implements RoleState {
           log.getLast(),
           EntryPayload.ENTRY_TYPE,
           persistentState.getTerm(),
-          timestampMs);
+          timestampMs,
+          entryNonce);
       log.append(openEntry, 0);
       openEntry.clear();
       long nowNanos = readMonotonicNanos();

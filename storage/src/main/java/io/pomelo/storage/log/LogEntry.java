@@ -17,7 +17,8 @@ import io.pomelo.storage.file.Blocks;
  *  8  i32  size of header and payload
  * 12  u8   format version
  * 13  u8   type, defined by the replication layer
- * 14  u48  0
+ * 14  u16  0
+ * 16  i32  nonce, which only the checksum reads
  * 20  i32  checksum of the previous entry
  * 24  i64  term
  * 32  i64  index
@@ -39,6 +40,7 @@ public final class LogEntry {
   private static final int CHECKSUM_OFFSET = 4;
   private static final int VERSION_OFFSET = 12;
   private static final int TYPE_OFFSET = 13;
+  private static final int NONCE_OFFSET = 16;
   private static final int PREVIOUS_CHECKSUM_OFFSET = 20;
   private static final int TERM_OFFSET = 24;
   private static final int INDEX_OFFSET = 32;
@@ -47,11 +49,18 @@ public final class LogEntry {
 
   private LogEntry() {}
 
+  /** Seals {@code entry} with nonce 0, so that equal arguments give an equal checksum. */
+  public static void seal(ByteBuf entry, LogPoint previous, int type, long term, long timestampMs) {
+    seal(entry, previous, type, term, timestampMs, /* nonce= */ 0);
+  }
+
   /**
    * Writes the header of the successor of {@code previous}. The readable bytes of {@code entry} are
-   * {@link #HEADER_SIZE} reserved bytes followed by the payload.
+   * {@link #HEADER_SIZE} reserved bytes followed by the payload. Entries that differ only in {@code
+   * nonce} have different checksums.
    */
-  public static void seal(ByteBuf entry, LogPoint previous, int type, long term, long timestampMs) {
+  public static void seal(
+      ByteBuf entry, LogPoint previous, int type, long term, long timestampMs, int nonce) {
     int offset = entry.readerIndex();
     Limits.checkLimit("log entry size", entry.readableBytes(), MAX_SIZE, "bytes");
     entry
@@ -59,6 +68,7 @@ public final class LogEntry {
         .setInt(offset + SIZE_OFFSET, entry.readableBytes())
         .setByte(offset + VERSION_OFFSET, VERSION)
         .setByte(offset + TYPE_OFFSET, type)
+        .setInt(offset + NONCE_OFFSET, nonce)
         .setInt(offset + PREVIOUS_CHECKSUM_OFFSET, previous.checksum())
         .setLong(offset + TERM_OFFSET, term)
         .setLong(offset + INDEX_OFFSET, previous.index() + 1)
