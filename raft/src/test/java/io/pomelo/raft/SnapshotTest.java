@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.raft.export.CheckpointDescription;
 import io.pomelo.raft.export.CheckpointPage;
 import io.pomelo.raft.export.ReplicaExport;
@@ -11,12 +12,14 @@ import io.pomelo.raft.message.SnapshotMessage;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotTest extends ThreeNodeTestBase {
@@ -240,6 +243,41 @@ class SnapshotTest extends ThreeNodeTestBase {
     group.getNetwork().clearFaults();
 
     fixture.assertConvergence(List.of(follower, otherFollower));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  @ExpectedFailure(
+      bug = "raft-receiver-repeats-request-for-deleted-checkpoint",
+      message = "the snapshot is installed")
+  void transferOfADeletedCheckpointRestartsAfterOneRetryInterval(long seed) {
+    startGroup(seed);
+    List<SnapshotMessage.Manifest> manifests = new ArrayList<>();
+    group
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof SnapshotMessage.Manifest manifest) {
+                manifests.add(manifest);
+              }
+              return !(message instanceof SnapshotMessage.Manifest
+                  || message instanceof SnapshotMessage.ChunkRequest);
+            });
+    startFollowerBehindDeletedLog();
+    group.runUntil("10 manifests are delayed", 30_000, () -> manifests.size() >= 10);
+    // The late responses raise the retry interval to 8 s.
+    for (SnapshotMessage.Manifest manifest : manifests) {
+      ByteBuf message =
+          encodeMessage(SimulatedGroup.CLUSTER_ID, leader, leader.getStatus().term(), manifest);
+      follower.getReplica().handlePeerMessage(leader.getNodeId(), message);
+    }
+    // The first chunk request is lost, and the checkpoint's pin ends before the second.
+    group.runFor(1000);
+    group.getNetwork().clearFaults();
+
+    group.runUntil(
+        "the snapshot is installed", 20_000, () -> follower.getStatus().role() == Role.FOLLOWER);
+    fixture.assertConvergence();
   }
 
   private void startFollowerBehindDeletedLog() {
