@@ -34,7 +34,7 @@ The copying run is the same build with links disabled, and ran between the last 
 | Links | 11.8%; 28% in the burst | 0 | 17.5 | 2,320 | 5.9 | 0.01 |
 
 **The last two runs missed their limits, with 1,036,522 and 195,413 violations.** The kinds were not recorded. Every timer of the burst was handled, the latest after more than the allowed 5 s,
-so late timers are the likely kind. Over half of the writes in the burst's window took more than 10 ms. The host is the likely cause, but the copying run between them lost no CPU time, and these two also had
+so late timers are the likely kind. In the burst's window, over half of the sends waited more than 10 ms for their write. The host is the likely cause, but the copying run between them lost no CPU time, and these two also had
 a newer pacing of bursts than the first. That was not separated.
 
 `DATA_DIRECTORY=/dev/shm DISK_BUDGET=31GiB benchmarks/run order-backlog` ran once, because the disk cannot hold three times 36 GiB. It held 24,316 orders/s for 5 minutes with no failed send and no violation:
@@ -47,7 +47,7 @@ Where the time goes until the first segment is free, on one node in the first tw
 | Count 60 million references | 7 s | 11 s | 1 s, to read 1.9 GB |
 | Pass the live prefix | 386 MB every 5 s: about 150 s | 171 links in 6 passes: 8 s, with the copy of the last range | Two checkpoints |
 
-The later passes took 1 s if they skipped the compacted timers, and 12 s if not. The skip has no run of its own.
+Two later passes took 12 s and 1 s, presumably with and without the compacted timers. Skipping those has no run of its own.
 
 ## Wrong guesses
 
@@ -60,7 +60,7 @@ The later passes took 1 s if they skipped the compacted timers, and 12 s if not.
 
 ## What stands in the way
 
-- The scans. One over 60 million timers takes the replica thread's spare time for 10 s, and it was 77 to 89% loaded. Compaction repeats it for the compacted files a tenth of the time, the leader's search for
+- The scans. One over 60 million timers takes the replica thread's spare time for 10 s, and it was 73 to 89% loaded. Compaction repeats it for the compacted files a tenth of the time, the leader's search for
   early expiry up to half of it, and the meter of pending sizes a fifth. Live bytes for each segment, kept as timers are scheduled and fired, would replace the first two, but a cancellation does not know its timer's size.
 - After a restart, no bucket has an upper bound on its positions, so none is skipped until it is split or drained.
 - A linked segment cannot be recycled, so its replacement is filled with zeros: 0.6 bytes for each record byte in `timer-burst`, against 0.2.

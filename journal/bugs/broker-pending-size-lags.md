@@ -1,10 +1,12 @@
-# The limit on pending timers took effect by chance
+# The limit on pending timers took effect by chance (partly fixed)
 
 - **Found by:** `benchmarks/run timer-burst`, which stored either all 60 million timers, or 50 to 52 million.
-- **Cause:** A timer of that case takes 222 bytes, so all take 62% of its 20 GiB, and a topic's limit was 53%, or 51 million. Beyond it, timers get `BACKLOG_QUOTA_EXCEEDED`.
+- **Cause:** A timer of that case takes 222 bytes, so all take 62% of its 20 GiB, and a topic's limit was 53%, or 51 million. Beyond it, timers get `BACKLOG_QUOTA_EXCEEDED`, as a run at a twentieth of that budget confirmed.
   The size came only from a pass over all timers, which takes about 10 s and is followed by four times that. A run stored all timers only if no pass ended in time.
 - **Fix:** The leader adds the timers that it has scheduled since the pass began, less the fired ones. That alone would refuse every run, so a topic may now take five sixths, not two thirds, of what the others leave of 80%: 67% alone.
   Since live segments are [no longer copied](../log-holes.md), timers need no room for that.
 - **Cost:** Beside one topic at its limit, a second gets 11% for timers instead of 18%, and a stalled one 2% for its backlog instead of 11%. Cancelled timers count until the next pass.
-  Scheduling a timer looks up its topic. There is still no limit before the first pass ends, which starts at 40% of the capacity.
-- **Test:** `SendRefusalTest#timersAreRefusedAtTheirLimitWhileTheirMeasurementIsDelayed`, which filled the disk without the fix.
+  Scheduling a timer looks up its topic.
+- **Open:** There is no limit before the first pass ends, which starts at 40% of the capacity. On saturated cores, a preload of 4 million timers into 1 GiB was refused so late that other sends got `DISK_FULL`;
+  a slow first pass is the inferred cause. The counters alone cannot replace that pass, because they include every cancelled timer. Its partial sum plus the growth would be a safe lower bound.
+- **Test:** `SendRefusalTest#timersAreRefusedAtTheirLimitWhileTheirMeasurementIsDelayed`, which filled the disk without the fix. `#timersAreRefusedAtTheirLimitWhileTheirFirstMeasurementIsDelayed` is expected to fail.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
@@ -54,6 +55,16 @@ class SendRefusalTest {
   /** A pass over tens of millions of timers takes seconds, and is followed by a longer pause. */
   @Test
   void timersAreRefusedAtTheirLimitWhileTheirMeasurementIsDelayed() {
+    assertTimersAreRefusedAtTheirLimit(/* delayStartPercent= */ 45);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "broker-pending-size-lags", message = "(?s).*disk-budget allows.*")
+  void timersAreRefusedAtTheirLimitWhileTheirFirstMeasurementIsDelayed() {
+    assertTimersAreRefusedAtTheirLimit(/* delayStartPercent= */ 20);
+  }
+
+  private void assertTimersAreRefusedAtTheirLimit(int delayStartPercent) {
     TestMessage[] batch = new TestMessage[32];
     Arrays.fill(
         batch,
@@ -69,7 +80,7 @@ class SendRefusalTest {
           .awaitLeader()
           .getExecutors()
           .coldRead
-          .setPaused(storedBytes > BUDGET_BYTES * 45 / 100);
+          .setPaused(storedBytes > BUDGET_BYTES * delayStartPercent / 100);
       brokers.group.runFor(100);
     } while (response.rejections().isEmpty());
 
