@@ -76,7 +76,7 @@ final class TimerBurstTest {
 
   @Test
   void burstStartsAtItsRequiredRateWhenCommitsTake30Ms() {
-    sendTimers(1_800_000, BURST_DELAY_MS, 1);
+    sendTimers(3_000_000, BURST_DELAY_MS, 1);
     timers.node.advanceMs(BURST_DELAY_MS);
 
     for (int elapsedMs = 1; elapsedMs <= 990; elapsedMs++) {
@@ -87,7 +87,7 @@ final class TimerBurstTest {
       }
     }
 
-    assertThat(timers.countVisibleMessages()).isGreaterThan(560_000);
+    assertThat(timers.countVisibleMessages()).isGreaterThan(900_000);
   }
 
   @Test
