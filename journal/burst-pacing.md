@@ -49,7 +49,7 @@ Before 5, the rate and the window rose with lateness alone. With slow commits, t
 | `replication` stage p99, ms | 20, 20, 15 | 7.5, 7.5, 7.5 |
 | Log sync p99, ms | 5, 7.5, 2 | 10, 2, 1.5 |
 
-The first run with the changes met [a slow period of the disk](disk-stalls.md), and led to change 5.
+The first run with the changes had slow log syncs, as in [a slow period of the disk](disk-stalls.md), and led to change 5. **Change 5 has deterministic tests, but no measurement**, and the full `timer-burst` was not run with these changes.
 
 ## Wrong guesses and other options
 
