@@ -161,7 +161,9 @@ final class ProducerFleet implements AutoCloseable {
     for (Flow flow : workload.flows()) {
       boolean pipelined = flow.mode() == Flow.Mode.PIPELINED;
       load +=
-          flow.share() / (pipelined ? PIPELINED_RATE_PER_PACER : driver.getCallRatePerCarrier());
+          pipelined
+              ? flow.share() / PIPELINED_RATE_PER_PACER
+              : flow.share() * flow.computeCallsPerMessage() / driver.getCallRatePerCarrier();
       limit = Math.min(limit, pipelined ? context.options().clientCount : callerCount);
     }
     if (context.options().saturate) {

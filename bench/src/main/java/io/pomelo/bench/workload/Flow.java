@@ -66,4 +66,11 @@ public record Flow(
   public int getMessageCount() {
     return steps.stream().mapToInt(Step::getMessageCount).sum();
   }
+
+  /** A transaction blocks its caller three times: to prepare, in the ledger, and to decide. */
+  public double computeCallsPerMessage() {
+    int callCount =
+        steps.stream().mapToInt(step -> step.type() == StepType.TRANSACTION ? 3 : 1).sum();
+    return (double) callCount / getMessageCount();
+  }
 }
