@@ -86,7 +86,7 @@ final class GenerationLoader<M extends StateMachine> {
         applier,
         checkpointer,
         new SnapshotSender(
-            context, messenger, checkpointer, directory, loaded.machine().listStores()),
+            context, group, messenger, checkpointer, directory, loaded.machine().listStores()),
         new ReplicaExport(context, log, checkpointer, directory));
   }
 

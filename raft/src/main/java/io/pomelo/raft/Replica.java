@@ -362,6 +362,7 @@ public final class Replica<M extends StateMachine> implements AutoCloseable {
       case SnapshotMessage.ManifestPart part ->
           snapshotReceiver.handleManifestPart(fromNodeId, part);
       case SnapshotMessage.Chunk chunk -> snapshotReceiver.handleChunk(chunk);
+      case SnapshotMessage.Expired expired -> snapshotReceiver.handleExpiry(expired.snapshotId());
       default -> {
         if (!RemoteNodeIds.isRemote(fromNodeId)) {
           node.handleMessage(sender, body);

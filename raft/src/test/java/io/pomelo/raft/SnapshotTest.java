@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.raft.export.CheckpointDescription;
 import io.pomelo.raft.export.CheckpointPage;
 import io.pomelo.raft.export.ReplicaExport;
@@ -247,9 +246,6 @@ class SnapshotTest extends ThreeNodeTestBase {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  @ExpectedFailure(
-      bug = "raft-receiver-repeats-request-for-deleted-checkpoint",
-      message = "the snapshot is installed")
   void transferOfADeletedCheckpointRestartsAfterOneRetryInterval(long seed) {
     startGroup(seed);
     List<SnapshotMessage.Manifest> manifests = new ArrayList<>();

@@ -21,6 +21,7 @@ public enum MessageType {
   REPAIR_RESPONSE(13),
   STEPPED_DOWN(14),
   MANIFEST_PART(15),
+  SNAPSHOT_EXPIRED(16),
   STREAM_STATUS(20),
   STREAM_BATCH(21);
 
@@ -63,6 +64,7 @@ public enum MessageType {
       case MANIFEST_PART -> SnapshotMessage.ManifestPart.decode(source);
       case CHUNK_REQUEST -> SnapshotMessage.ChunkRequest.decode(source);
       case CHUNK -> SnapshotMessage.Chunk.decode(source);
+      case SNAPSHOT_EXPIRED -> new SnapshotMessage.Expired(source.readLong());
       case REPAIR_REQUEST -> RepairMessage.RepairRequest.decode(source);
       case REPAIR_RESPONSE -> RepairMessage.RepairResponse.decode(source);
     };

@@ -100,6 +100,19 @@ public sealed interface SnapshotMessage extends PeerMessage {
     }
   }
 
+  /** Answers a chunk request that no repetition can satisfy. From format version 5. */
+  record Expired(long snapshotId) implements SnapshotMessage {
+    @Override
+    public MessageType getType() {
+      return MessageType.SNAPSHOT_EXPIRED;
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      target.writeLong(snapshotId);
+    }
+  }
+
   /** The stream's bytes at {@code offset}; {@code content} extends to the end of the message. */
   record Chunk(long snapshotId, long offset, ByteBuf content) implements SnapshotMessage {
     @Override

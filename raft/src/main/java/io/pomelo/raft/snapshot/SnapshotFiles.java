@@ -66,11 +66,15 @@ public final class SnapshotFiles {
         (file, content, fileOffset) -> {
           try (FileHandle handle = fileSystem.open(file, OpenMode.READ)) {
             handle.readFully(content, fileOffset);
-          } catch (IOException e) {
+          } catch (NoSuchFileException e) {
+            CorruptionException damage = CorruptionException.fromReadFailure(file, fileOffset, e);
+            damage.initCause(e);
+            throw damage;
+          } catch (FileSystemException e) {
             // A lack of descriptors or permissions is no damage.
-            boolean isDamage =
-                e instanceof NoSuchFileException || !(e instanceof FileSystemException);
-            throw isDamage ? CorruptionException.fromReadFailure(file, fileOffset, e) : e;
+            throw e;
+          } catch (IOException e) {
+            throw CorruptionException.fromReadFailure(file, fileOffset, e);
           }
         });
     return chunk;

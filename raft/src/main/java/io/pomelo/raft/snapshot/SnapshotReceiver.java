@@ -235,6 +235,13 @@ public final class SnapshotReceiver {
     recordResponse(download != null && download.tryAcceptChunk(chunk));
   }
 
+  /** The download ends at its next timeout, which limits the rate of restarts. */
+  public void handleExpiry(long snapshotId) {
+    if (download != null && download.manifest.snapshotId() == snapshotId) {
+      download.attemptCount = MAX_CHUNK_ATTEMPTS;
+    }
+  }
+
   /**
    * An unexpected response shows that a request was repeated although its response was only slow.
    * The interval then follows the latency, or duplicates would fill the link.

@@ -2,13 +2,16 @@ package io.pomelo.raft.snapshot;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.raft.apply.CheckpointPositions;
 import io.pomelo.raft.apply.Checkpointer;
 import io.pomelo.raft.message.SnapshotMessage.Chunk;
 import io.pomelo.raft.message.SnapshotMessage.ChunkRequest;
+import io.pomelo.raft.message.SnapshotMessage.Expired;
 import io.pomelo.raft.message.SnapshotMessage.Manifest;
 import io.pomelo.raft.message.SnapshotMessage.ManifestPart;
 import io.pomelo.raft.message.SnapshotMessage.ManifestRequest;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.storage.CorruptionException;
@@ -16,6 +19,7 @@ import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.checkpoint.CheckpointFile;
 import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +27,9 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves this replica's checkpoints. It ignores what it cannot serve, and the receiver retries. */
+/**
+ * Serves this replica's checkpoints. It ignores what it cannot serve yet, and the receiver retries.
+ */
 public final class SnapshotSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSender.class);
 
@@ -37,6 +43,7 @@ public final class SnapshotSender {
   }
 
   private final ReplicaContext context;
+  private final GroupView group;
   private final PeerMessenger messenger;
   private final Checkpointer checkpointer;
   private final Path directory;
@@ -45,12 +52,14 @@ public final class SnapshotSender {
 
   public SnapshotSender(
       ReplicaContext context,
+      GroupView group,
       PeerMessenger messenger,
       Checkpointer checkpointer,
       Path directory,
       List<RepairableStore> stores) {
     this.stores = stores;
     this.context = context;
+    this.group = group;
     this.messenger = messenger;
     this.checkpointer = checkpointer;
     this.directory = directory;
@@ -119,10 +128,11 @@ public final class SnapshotSender {
 
   public void handleChunkRequest(int receiverId, ChunkRequest request) {
     Transfer transfer = transfersByNodeId.get(receiverId);
-    if (transfer == null
-        || transfer.snapshotId() != request.snapshotId()
-        || request.offset() < 0
-        || request.offset() >= transfer.files().getSize()) {
+    if (transfer == null || transfer.snapshotId() != request.snapshotId()) {
+      sendExpiry(receiverId, request.snapshotId());
+      return;
+    }
+    if (request.offset() < 0 || request.offset() >= transfer.files().getSize()) {
       return;
     }
     checkpointer.pinCheckpoint(transfer.checkpointNumber());
@@ -143,11 +153,24 @@ public final class SnapshotSender {
                 receiverId,
                 e.toString());
             if (e instanceof CorruptionException damage) {
-              executors
-                  .replica()
-                  .execute(() -> stores.forEach(store -> store.reportDamage(damage)));
+              executors.replica().execute(() -> handleDamage(receiverId, transfer, damage));
             }
           }
         });
+  }
+
+  private void handleDamage(int receiverId, Transfer transfer, CorruptionException damage) {
+    stores.forEach(store -> store.reportDamage(damage));
+    // A missing file of one of the two retained checkpoints may still be repaired.
+    if (damage.getCause() instanceof NoSuchFileException
+        && checkpointer.getNewestNumber() > transfer.checkpointNumber() + 1) {
+      sendExpiry(receiverId, transfer.snapshotId());
+    }
+  }
+
+  private void sendExpiry(int receiverId, long snapshotId) {
+    if (group.getFormatVersion() >= FormatVersion.V5) {
+      messenger.sendMessage(receiverId, new Expired(snapshotId));
+    }
   }
 }
