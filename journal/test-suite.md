@@ -92,3 +92,24 @@ occurred in these runs. The test is unchanged, but now has the tag `idle-machine
 
 The two stock suites lose a JVM each, which lowers the load and keeps them below 693 s. `integration-tests` took 100 s more than its share, because `SealConversionTest` (206 s) started among the last.
 `.mvn/slow-tests.txt` now has every class of at least 60 s in that run, by descending time, after the two classes with ten threads. The effect of these changes was not measured.
+
+## Repetitions with stalled replicas
+
+A search for races repeated the tests of real and in-process nodes on four saturated cores. In some runs, a patched `Replica.poll` stalled its thread for 10 to 160 ms about once a second,
+which is too short for an election. That was to expose a wait for a weaker condition than the next step needs. The table counts test executions after the fix of [the promotion's race](bugs/promotion-omits-group-with-stale-leader.md).
+
+| Module | Plain | With stalls | Failed | Classes |
+|---|---|---|---|---|
+| `server` | 994 | 508 | 0 | All that took over 0.3 s twice, and those of restores and promotions 12 times or more |
+| `cli` | 4 | 107 | 0 | Those with a cluster, except benchmarks, mostly once |
+| `integration-tests` | 0 | 22 | 0 | Mostly new or changed ones |
+| `rocketmq-tests` | 0 | 182 | 0 | The same |
+| `rocketmq-4-tests` | 0 | 7 | 0 | Two |
+| `grpc-tests` | 2 | 29 | 1 | Five. The failure was [a bug of the client](bugs/client-committed-change-fails-early.md), under starvation |
+
+One or two executions of a test exclude only frequent failures. The stalls found less than a poll interval of 1 ms, which made the promotion's race 14 times as frequent.
+[A third bug](bugs/archive-interrupted-upload-overflows-stack.md) showed only in a full run.
+
+Four growth seeds had equal trace hashes in two JVMs with different identity hash codes, so the simulator is an unlikely source of such failures.
+
+Awaitility's `ignoreException` matches no subclass. So `GrowthRun.retryCall` does not repeat a call after a `RequestException`, and is stricter than its name says. It is unchanged.

@@ -79,10 +79,12 @@ final class S3ObjectStore implements ObjectStore {
 
   private S3Client createClient(Region region) {
     return S3Client.builder()
-        .httpClientBuilder(
-            UrlConnectionHttpClient.builder()
-                .connectionTimeout(SOCKET_TIMEOUT)
-                .socketTimeout(SOCKET_TIMEOUT))
+        .httpClient(
+            new InterruptibleHttpClient(
+                UrlConnectionHttpClient.builder()
+                    .connectionTimeout(SOCKET_TIMEOUT)
+                    .socketTimeout(SOCKET_TIMEOUT)
+                    .build()))
         .region(region)
         .credentialsProvider(credentials)
         .endpointOverride(endpoint)
