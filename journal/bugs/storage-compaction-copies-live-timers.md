@@ -5,4 +5,4 @@
 - **Cause:** The oldest 11 to 14 GB of the log are all live, and compaction had to copy them before it freed anything behind them. Sends were paced to that copy.
 - **Fix:** From format version 5, such segments [stay in place](../log-holes.md). [Starting earlier and counting once](../compaction.md#a-prefix-of-live-timers) had not been enough.
 - **Remains:** A group below version 5, or on a file system without hard links, still copies.
-- **Test:** `LinkScenarioTest`, whose traffic a copying group refuses, and `LinkedSegmentTest`.
+- **Test:** `LinkedSegmentTest` bounds the copied bytes, and `LinkScenarioTest` requires the links. Only the benchmarks show the failed sends.

@@ -59,7 +59,6 @@ class LinkScenarioTest {
   void groupOfFormatVersion4CopiesItsTimers() {
     storeTimers(FormatVersion.V4);
 
-    // The copy needs a quarter of the rate that links allow.
     for (int round = 0; round < 150; round++) {
       brokers.sendTraffic(0.005);
       brokers.group.runFor(300);
