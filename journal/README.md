@@ -6,7 +6,7 @@ and [bugs/](bugs) one file for each bug. The other files in this directory recor
 | Area | Decisions |
 |---|---|
 | Log and replication | [The commit log is the Raft log](log-as-raft-log.md)<br>[Commit log](commit-log.md)<br>[One sync or two](sync-marker.md)<br>[Repair, scrub and verification](repair.md)<br>[References verify their records](record-references.md)<br>[Writing each byte once](write-once.md)<br>[Replacing a voter in one change](joint-membership.md)<br>[Rolled-back volumes](rollback-witnesses.md)<br>[Ids that survive a restore](record-ids.md)<br>[Version negotiation](version-negotiation.md)<br>[A leader with a slow disk, or without clients](gray-leader.md)<br>[A snapshot's sender can lose its checkpoint](snapshot-sender-loses-checkpoint.md)<br>[Backups and the promotion of a survivor](backup.md)<br>[Object storage](object-storage.md), [and its holds](archive-holds.md)<br>[A standby region](standby.md), [its plan](region-plan.md), [and its check](regions-check.md)<br>[Which clock decides](group-time.md) |
-| Queues and disk space | [Queue indexes](queue-index.md)<br>[Retention](retention.md)<br>[Compaction](compaction.md)<br>[Early expiry and min-retention](early-expiry.md)<br>[Backlog quotas](backlog-quotas.md)<br>[A full disk](full-disk.md)<br>[Memory limits of replicated state](memory-limits.md)<br>[Compression](compression.md) |
+| Queues and disk space | [Queue indexes](queue-index.md)<br>[Retention](retention.md)<br>[Compaction](compaction.md), [and a log with holes](log-holes.md)<br>[Early expiry and min-retention](early-expiry.md)<br>[Backlog quotas](backlog-quotas.md)<br>[A full disk](full-disk.md)<br>[Memory limits of replicated state](memory-limits.md)<br>[Compression](compression.md) |
 | Producers, transactions and timers | [Producer sessions](producer-sessions.md)<br>[Admission](admission.md)<br>[Transactions](transactions.md)<br>[Timers](timers.md)<br>[Sparse, overdue and dead timers](timer-buckets.md)<br>[Timer bodies](timer-bodies.md)<br>[Timers after a restart](timer-restart.md)<br>[What remains after everything is deleted](deleted-timers.md)<br>[Late timers without a fault](late-timers.md) |
 | Consumers | [Consumer groups and delivery](consumer-groups.md)<br>[Leases across elections](leases-across-elections.md)<br>[Dispatching messages to handlers](consumer-dispatch.md)<br>[Delivery from the leader or from followers](delivery-source.md)<br>[Cold reads and catching up](cold-reads.md)<br>[Batches and flushes](batch-handlers.md)<br>[Hung handler calls](hung-handlers.md)<br>[Dead letters, resets by time and expiry scans](dead-letters.md)<br>[Subscriptions in the controller's metadata](subscription-metadata.md)<br>[Subscriptions across broker groups](subscription-copies.md)<br>[SQL filters](sql-filters.md) |
 | Growth | [Splits and moves](shards.md): [placement](shard-placement.md), [splits](queue-splits.md), [history](queue-history.md), [moves](shard-moves.md) and [their cost](move-cost.md), [key leases](key-leases.md), [their simulation](shard-simulation.md), [stock clients](remoting-growth.md), [stored seals](seal-migration.md) and [their gather](seal-gather.md)<br>[Restarting a cluster](rolling-restart.md)<br>[Adopting a group](group-adoption.md)<br>[Growth by seals, until 0.3.0](growth.md)<br>[A move whose source is down](unconfirmed-seal.md)<br>[Many groups](many-groups.md) |
