@@ -27,7 +27,7 @@ import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -71,20 +71,18 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   static ObjectStore openBucket(StoreLocation.Bucket location) {
-    // The JDK keeps only 5 idle connections to a server by default.
-    System.getProperties().putIfAbsent("http.maxConnections", "40");
     AwsSources sources = new AwsSources(location);
     return new S3ObjectStore(location, sources::resolveRegion, sources.createCredentialsProvider());
   }
 
   private S3Client createClient(Region region) {
     return S3Client.builder()
-        .httpClient(
-            new InterruptibleHttpClient(
-                UrlConnectionHttpClient.builder()
-                    .connectionTimeout(SOCKET_TIMEOUT)
-                    .socketTimeout(SOCKET_TIMEOUT)
-                    .build()))
+        .httpClientBuilder(
+            Apache5HttpClient.builder()
+                // It would cost each upload a round trip.
+                .expectContinueEnabled(false)
+                .connectionTimeout(SOCKET_TIMEOUT)
+                .socketTimeout(SOCKET_TIMEOUT))
         .region(region)
         .credentialsProvider(credentials)
         .endpointOverride(endpoint)
@@ -247,7 +245,9 @@ final class S3ObjectStore implements ObjectStore {
 
   /**
    * The attempt's timeout interrupts its thread, which closes the socket only of a virtual one.
-   * Closing a TLS socket in another way waits for a blocked write.
+   * Closing a TLS socket in another way waits for a blocked write. The HTTP client must layer TLS
+   * over a plain socket, or that close recurses; see
+   * journal/bugs/archive-interrupted-upload-overflows-stack.md.
    */
   private static <T> T runInterruptibly(Supplier<T> request) {
     FutureTask<T> task = new FutureTask<>(request::get);
