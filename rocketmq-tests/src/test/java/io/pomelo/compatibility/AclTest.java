@@ -69,9 +69,6 @@ class AclTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    // RocketMQ gives TLS no host name, which its own Netty 4.1 accepts and this class path's does
-    // not.
-    System.setProperty("io.netty.handler.ssl.defaultEndpointVerificationAlgorithm", "NONE");
     cluster =
         LocalCluster.builder(directory)
             .secure()

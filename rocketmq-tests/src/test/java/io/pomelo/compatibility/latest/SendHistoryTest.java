@@ -19,6 +19,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.apache.rocketmq.client.consumer.DefaultMQPullConsumer;
 import org.apache.rocketmq.client.consumer.PullResult;
 import org.apache.rocketmq.client.consumer.PullStatus;
@@ -45,6 +47,7 @@ class SendHistoryTest extends Scenario {
   private static final int TIMER_DELAY_MS = 4000;
   private static final int CALLS_PER_PHASE = 20;
   private static final int FAILED_CALLS_PER_FAULT = 4;
+  private static final int MAX_PAUSE_COUNT = 10;
   private static final List<String> ORDER_KEYS = List.of("order-1", "order-2", "order-3");
 
   private final Set<String> requiredBodies = ConcurrentHashMap.newKeySet();
@@ -100,13 +103,25 @@ class SendHistoryTest extends Scenario {
         (cluster, successCounts) -> {
           cluster.killNode(cluster.awaitLeader(0));
           awaitSuccesses(successCounts);
-          List<Long> pids = List.of(cluster.findPid(cluster.awaitLeader(1)).orElseThrow());
-          sendSignal("-STOP", pids);
-          try {
-            awaitFailedCalls();
-          } finally {
-            sendSignal("-CONT", pids);
+          // A pause fails only the calls that reach the leader before the client has left it.
+          int targetCount = failedCallCount.get() + FAILED_CALLS_PER_FAULT;
+          for (int round = 0;
+              round < MAX_PAUSE_COUNT && failedCallCount.get() < targetCount;
+              round++) {
+            List<Long> pids = List.of(cluster.findPid(cluster.awaitLeader(1)).orElseThrow());
+            sendSignal("-STOP", pids);
+            try {
+              BooleanSupplier hasResumed = createSuccessCondition(successCounts);
+              awaitAssertion(
+                  () ->
+                      assertThat(failedCallCount.get() >= targetCount || hasResumed.getAsBoolean())
+                          .as("enough calls have failed, or all workers have resumed")
+                          .isTrue());
+            } finally {
+              sendSignal("-CONT", pids);
+            }
           }
+          assertThat(failedCallCount.get()).isGreaterThanOrEqualTo(targetCount);
         });
   }
 
@@ -229,16 +244,20 @@ class SendHistoryTest extends Scenario {
   }
 
   private static void awaitSuccesses(AtomicIntegerArray successCounts) {
+    BooleanSupplier condition = createSuccessCondition(successCounts);
+    awaitAssertion(
+        () -> assertThat(condition.getAsBoolean()).as("successes %s", successCounts).isTrue());
+  }
+
+  /** The condition holds once each worker has had {@link #CALLS_PER_PHASE} further successes. */
+  private static BooleanSupplier createSuccessCondition(AtomicIntegerArray successCounts) {
     List<Integer> targetCounts = new ArrayList<>();
     for (int index = 0; index < successCounts.length(); index++) {
       targetCounts.add(successCounts.get(index) + CALLS_PER_PHASE);
     }
-    awaitAssertion(
-        () -> {
-          for (int index = 0; index < successCounts.length(); index++) {
-            assertThat(successCounts.get(index)).isGreaterThanOrEqualTo(targetCounts.get(index));
-          }
-        });
+    return () ->
+        IntStream.range(0, successCounts.length())
+            .allMatch(index -> successCounts.get(index) >= targetCounts.get(index));
   }
 
   private void sendOrderedMessage(DefaultMQProducer producer, String key, int index)
