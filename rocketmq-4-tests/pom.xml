@@ -80,6 +80,8 @@
           <systemPropertyVariables>
             <!-- The clients write their logs and broadcast offsets there. -->
             <user.home>${project.build.directory}/home-${surefire.forkNumber}</user.home>
+            <!-- RocketMQ gives TLS no host name, which only its own Netty 4.1 accepts. Netty reads this once. -->
+            <io.netty.handler.ssl.defaultEndpointVerificationAlgorithm>NONE</io.netty.handler.ssl.defaultEndpointVerificationAlgorithm>
           </systemPropertyVariables>
         </configuration>
       </plugin>
