@@ -1,7 +1,7 @@
 # Open problems
 
 The state of 0.5.0, which is not released. "By reading" marks what no run has confirmed. [class-a-audit.md](class-a-audit.md) has the state of each loss and wrong answer of 0.3.0,
-and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads. Nothing has been timed on 0.5.0: the figures are those of 0.4.0 with its first fixes.
+and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads. [One group](runs-0.5.md) and [24 groups](time-at-scale.md#release-050) have runs of 0.5.0; the other figures are those of 0.4.0.
 
 ## Reproduced on 0.4.0, and not attempted
 
@@ -9,22 +9,19 @@ and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads. Nothing has 
 
 | Cause | Bugs |
 |---|---|
-| Quotas miss a move's bytes | History that a source keeps counts toward no quota; copied history counts as young; a waiting move erases the target's history |
 | Delivery depends on other groups | `remove-group` cuts off Remoting clients and their pulls; a proxy's reload ends failover; a group that has missed a split refuses consumers. Partly fixed: [a former group's outage](bugs/remoting-home-group-outage-stops-moved-queues.md) |
-| Partial compatibility with 0.3.0 | The conversion reorders timers; a sealed queue's timer overlaps its key; an old producer gets no checks after a removal; a slow old consumer delays others; a hanging call stalls a queue after a split, or before the finalization |
+| Partial compatibility with 0.3.0 | A slow old consumer delays others; a hanging call stalls a queue after a split, or before the finalization |
 | Unbounded waits | `dead-letter add` after a failed freeze; a failing orderly listener blocks `remove-group` |
 | Commands read one region's directory | `cluster secure` omits the standby's changed nodes, or the first region; `standby add` takes the primary's spare, and fails after `remove-spare`; a switchover splits the backups' history |
-| Unsafe defaults | `remove-group` deletes retained history; Spring acknowledges a single message after a rollback; `message find` exits with 0 on a partial result; two lost nodes elect a leader after a promotion; the migration omits some undecided transactions |
 | The console | Pages on a spare; which region serves it; the counts and groups of a move; a replaced node that stays down; unusual text |
 
 ## Found since, and open
 
 Each has an expected-failure test, unless its file says otherwise.
 
-[move-enlarges-records-and-drops](bugs/move-enlarges-records-and-drops.md) (a loss),
-[partial-deletion-keeps-old-progress](bugs/partial-deletion-keeps-old-progress.md) (skipped messages),
-[raft-two-voters-during-replacement](bugs/raft-two-voters-during-replacement.md),
-[compaction-backoff-refuses-sends](bugs/compaction-backoff-refuses-sends.md),
+[find-omits-message-of-wrong-clock](bugs/find-omits-message-of-wrong-clock.md),
+[upgrade-conversion-reorders-timers](bugs/upgrade-conversion-reorders-timers.md),
+[broker-pending-size-lags](bugs/broker-pending-size-lags.md),
 [removed-name-server-stalls-producers](bugs/removed-name-server-stalls-producers.md),
 [archive-successor-lacks-store](bugs/archive-successor-lacks-store.md),
 [deleted-topic-blocks-move](bugs/deleted-topic-blocks-move.md),
@@ -42,13 +39,15 @@ By reading, and without tests. The workarounds that docs/known-issues.md has gai
 | A move that one side has lost | A promotion that lacks a move loses its timers, transactions and copied backlog. Nothing is reattached after a lost gather or two further moves. The restore's check needs a running node. A loss in the middle of a chain of sources is not probed. A dead letter's original is acknowledged before the copy's standby has it. `CredentialVersionFile.scanLog` misses the update in command 159 |
 | Rejoin and adoption | A repeated command repeats plain messages. `adopt-group` starts at the backlog, recreates deleted topics, and can adopt a moved timer that the cluster has cancelled and purged. `RECALL_ATTEMPTS` is not repeated. There is no seeded test |
 | Regions | A restored cluster with a standby of its own merges the original's plan, since a plan names no restore generation. A node that misses three failovers stays at `log_diverged`. The finalization's check of the standby is only in the command. Settings do not reach the standby's spares |
-| Replacement and promotion | No comparison precedes the erasure of a controller replica or a drained group. A rolled-back node and an unerased former voter can elect a leader. A promotion silently drops a spare that only a plan lists, and (reproduced) an added group that has not applied any metadata yet. `CatchUpThrottle` keeps a commit position across restore generations |
+| Replacement and promotion | No comparison precedes the erasure of a controller replica or a drained group. A rolled-back node and an unerased former voter can elect a leader while the successor is down. `RestoreDetector.recordTermBoundaries` stores checksum 0 for an uncached entry, which counts as equal, so a diverged log could be erased. `CatchUpThrottle` keeps a commit position across restore generations |
 | Object storage | A group's first use of a `file:` store cannot tell an unmounted volume. A backup in a directory keeps its objects for `--keep-history` only. A restored cluster's hold starts at its first leader. Deletion waits for no replaced node, and no minority of the standby |
 | Splits and Remoting | A 4.x broadcast lite-pull consumer skips a child if its process first calls `maxOffset` of the finished parent. A follower that learns of a split late trusts an adopted offset. A pull at 0 is served if the master changes after a failed offset query. A substitute group without the controller does not learn of its second broker |
 | Layouts | Tens of thousands of subscriptions can time out a freeze. A replay reads a parent's index once for each child. Moves cut small topics' queues more often, which reorders selectors |
 | Topics and ids | Below format version 5, a controller's restart forgets unapplied deletions. A consumer of 0.4.0 does not subscribe to unreached topics. Attributes and settings wait for no group. A repeated cancellation can get `TIMER_NOT_FOUND` after the owner's purge |
 | Clocks and credentials | [Some local clock reads](group-time.md) remain. A node with a wrong clock and no peers can refuse its first send. A whole restore revives deleted credentials, with a warning. `add-spare --hosts` without `ca.key` writes no certificate |
-| Seen in tests | Netty reported leaks in `PeerMessenger` and `TailCache`. `PartialRestoreTest` once timed out after a promotion, at a high load |
+| Size limits | `remove-group` can join two parts of a topic above its `retention-size` or `drop` quota, which deletes messages without a warning. Early expiry in a target can drop history that is not copied yet. Sends that a freeze refuses seem to be logged at each retry |
+| At the limits | [A slow leader without stolen time](time-at-scale.md#release-050) stays; seen once, with late timers. A group accepts 4 million timers for each second, but fires 3 million. Links have not run with an object store, a standby, power loss or without hard links. Stock senders may lose half a round trip to the pacing of deliveries |
+| Seen in tests | Netty reported leaks in `PeerMessenger` and `TailCache`. `GrowthRun.retryCall` misses `RequestException` |
 
 The fixes' costs are in their files; none is measured. The largest for users: a deletion or alteration of a topic fails while one of its groups is down; clients before 4.9.5 stay refused
 by a group that has served a removed broker; no object is deleted while a member is down; a spare without contact accepts only `admin`; and searches by time read whole entries.
@@ -79,12 +78,12 @@ by a group that has served a removed broker; no object is deleted while a member
 | Target | State |
 |---|---|
 | T1, T16, T25 | [Missed](runs-0.4.md) for five minutes: 4, 0 and 29 of 30 windows at 130,000, 300,000 and 29,200/s. The second had 20% stolen time, and 80,000/s missed 11 windows. **The highest rate within limits is unknown**, and no gain over 0.1.0's latency is shown |
-| T5, T6, T8 | T5 is missed at 1.3 ms. **T6 has regressed**: a p99 of 434 ms, against 17 ms for 0.3.0 on the same machine. A killed leader costs 0.5 s at 29,200/s; at 300,000/s a backlog of 1 to 2 s remains, for an unknown reason |
-| T7, T19 | 44 million timers no longer fail sends, on tmpfs. [Compaction still copies them](bugs/storage-compaction-copies-live-timers.md), and its earlier start **made `timer-burst` worse at 20 GiB**, with 770,000 failed sends. It passed with 40 GiB; the benchmark has 20 GiB again, and has not run since. 24 groups reach 360,000 of 583,000 orders/s |
-| T11, T12 | Missed. [24 groups](time-at-scale.md) carry 700,000/s at about 1.5 times the bare network's p99 in most windows, but at 13 s after a zone's loss. Saturation is 1.9 million/s, 72% of linear. 333 groups work; a fleet of 20,000 clients has not run |
+| T5, T6, T8 | T5 is missed at 1.3 ms. T6 is [met in three runs](runs-0.5.md), mostly by a change of the generator. A killed leader costs 0.5 s at 29,200/s; at 300,000/s a backlog of 1 to 2 s remained on 0.4.0 |
+| T7, T19 | No send fails. T7's delivery p99 is missed in two runs of three, and its median is 6 to 8 ms. T19 has one run, on tmpfs, with 27 of 30 windows. 24 groups reach 360,000 of 583,000 orders/s |
+| T11, T12 | Missed. [24 groups](time-at-scale.md#release-050) pass the three failures without a failed send, but have up to nine times the bare network's p99 with one node of each down. Saturation is 2.7 million/s. 333 groups work; a fleet of 20,000 clients has not run |
 | T2 to T4, T9, T10, T13 to T15 | Not run since the speed work; T14's latency was missed ([restart](timer-restart.md)) |
 | T17 | Missed: [a fleet](peers-0.4.md) at 130,000/s had a p50 of 4.7 s and failed sends |
-| T18 | Missed: a message at 29,200/s costs over 100 µs, against 30 |
+| T18 | Missed: a message at 29,200/s costs 95 µs, against 30 |
 | T20 | Missed: [keys pause 1.08 s](move-cost.md), and the p99 is 234 ms. On 24 groups at their peak, sends took up to 5.6 s. With 7,200 topics there, the limit on queue ranges prevents any growth |
 | T21 | [Rebuilt at 179 MiB/s](self-healing.md) without a failed send; no roofline was measured. The zone's loss is missed, as under T11 |
 | T22 | Met in the simulator for native clients, and on real processes for stock 5.x clients behind the proxy, except as above |
@@ -127,7 +126,9 @@ by a group that has served a removed broker; no object is deleted while a member
 
 ## Due
 
-- **`.ci/run`** passed once, on f0da9077. Later commits change only the journal, and have had no full run. Several failures on an overloaded machine are only attributed to its load.
+- **`.ci/run` has no pass on the final code.** [Its last three runs](test-suite.md#full-runs-of-050) each had a failure, all since fixed.
+- **Not run at the limits:** the highest rate within limits, `benchmarks/disk-latency` beside [the ceiling](disk-stalls.md), twice the peak, ten times the timers or topics, a hot key, a move or rebuild at peak, stock clients with TLS, and overload with [the new floor](window-floor.md).
+- **No independent test** of joint membership, superseded nodes, the quotas of moves, the new defaults or the batching. No rolling upgrade from real 0.4.0 nodes has run since `HELLO`, `GroupReport` and the entry header changed.
 - **Files in `bugs/`.** 44 reproduced bugs of 0.4.0 are named in none. Some are open, and others are fixed under another name, such as those of clocks and of moved ids. Each needs its name in a file.
 - **A second reading** of all 108 tests, checkers and benchmarks that have lost lines: [test-changes.md](test-changes.md) has not been compared with that list, which includes `SplitTimerTest`, `FixedSeedsTest`, `benchmarks/grpc` and `benchmarks/rocketmq-clients`.
 - **Failing tests for fixes.** The rejoin's moved history, promotion and rebuild have only reproducers and `LogForkTest`. A new leader's limit on its commit position, and several clock paths, have no test of their own.
@@ -135,7 +136,7 @@ by a group that has served a removed broker; no object is deleted while a member
 - **Expected-failure tests** for the first table, and for the other cases above that have none.
 - **Independent runs.** Six have covered the core, the clients, the operator's tools and the earlier fixes of 0.5.0. They found 28 bugs, three of them caused by those fixes. None has covered the confirmed topic changes, rejoin and adoption,
   a move that one side has lost, the ids of moved records, the fencing of regions, the positions in a split's child, or the repairs of those three bugs.
-- **The reproducers of 0.4.0** ran once together, on 864b6025 and a busy machine: 59 of 80 pass, 18 show a bug of the first table, and three reject a fix and passed only in adapted form or in tests.
+- **The reproducers of 0.4.0** ran once together, before the fixes of quotas and defaults, on 864b6025 and a busy machine: 59 of 80 pass, 18 show a bug of the first table, and three reject a fix and passed only in adapted form or in tests.
   Of those three, the old client on another broker's queue parses a table as JSON, the stale metadata needs `spare-reuse=any-group`, and the rejoin beside a lost group needs `--abandon-groups`.
   Three passes show no fix: the adopted timers' script reaches no check, and nobody has worked on the copied history's age or the removed nodes' pulls.
 - **Causes.** Unknown: the set-up of the Remoting `StandbyRegionTest`, and growth seeds 102703 and 200227.
@@ -143,7 +144,6 @@ by a group that has served a removed broker; no object is deleted while a member
   `DeterminismTest` and `PurgeCrashTest` exceed their 5 minutes at a load average above 100.
 - **[Weaker tests](test-changes.md#changes-for-050)** are not restored: the waits in `SealConversionLoadTest` and `ArchivedTopicTest`, and the repeated lock requests.
 - **Duplicated code:** `LogComparison` and `DivergenceDetector`, and the set-ups of the rejoin's tests.
-- **Any product change gives the seeds another course.** The exception for seed 39 in `GrowthSeedsTest` then fails the build, and must be deleted.
 - **Journal files with options and their numbers** for `split-delay`, `spare-reuse` and the limits on requests in large clusters. Each has only a section or a bug's file, and one option was built.
 
 ## Open bugs
@@ -175,7 +175,6 @@ Each has a test that is expected to fail, unless its row says otherwise.
 | [grpc-fifo-slow-on-one-key](bugs/grpc-fifo-slow-on-one-key.md) | Profiled, without an attempt |
 | [remoting-timers-late-after-rebalance](bugs/remoting-timers-late-after-rebalance.md) | Fixed by `split-delay`, except for a member that joins during it |
 | [upgrade-paused-old-reader-reorders-key](bugs/upgrade-paused-old-reader-reorders-key.md) | New in 0.4.0; its file has the proof |
-| [storage-compaction-copies-live-timers](bugs/storage-compaction-copies-live-timers.md) | Partly fixed; no expected-failure test |
 | [stock-timers-late-around-moves](bugs/stock-timers-late-around-moves.md) | New in 0.4.0; no attempt, and no expected-failure test |
 | [remoting-pull-consumer-without-store-replays](bugs/remoting-pull-consumer-without-store-replays.md) | Its file has the proof |
 | [standby-fenced-name-server-keeps-clients](bugs/standby-fenced-name-server-keeps-clients.md) | Partly fixed; closing the port did not help |

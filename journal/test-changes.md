@@ -631,3 +631,14 @@ Models that wrote none of these changes read them, including those of the previo
 
 No second reader has seen three changes. `PromoteSurvivorTest` lets the added group apply its metadata before the kill: without that, the promotion can [undo the addition](bugs/promotion-splits-topology.md).
 `CodecPropertyTest` also lets the `regions` file end early. `GrowthSeedsTest` leaves seed 39 to an expected failure, because it reaches [an open bug](bugs/raft-two-voters-during-replacement.md).
+Seed 39 is back in the sweep. A later reader judged the first weaker, and the second narrower but justified, and these changes up to e4bba088:
+
+| Test | Verdict |
+|---|---|
+| `PromoteSurvivorTest` | **Weaker, and not restored**, although its bug is fixed. Remove its two `topic` commands |
+| `AutomaticReplacementScenarioTest`: a stalled follower | Narrower: nothing checks the order of removal at format version 4 |
+| `GroupFixture.checkDurability` | Narrower: any two nodes satisfy a joint membership. Check each half |
+| `ProducerPacingTest`, `OrderFlowTest`, `RepairFixture` | Narrower, with the intended behavior. The last no longer copies full segments |
+| `RoundPacerTest`, `QuotaPolicyTest`, `MessageCommandTest`, `MigrationScenarioTest`, the generator's carriers, and the rest | As strict |
+
+**No second reader has seen** the changes of `SendHistoryTest` and `AclTest` that [the full runs](test-suite.md#full-runs-of-050) led to.

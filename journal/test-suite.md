@@ -113,3 +113,12 @@ One or two executions of a test exclude only frequent failures. The stalls found
 Four growth seeds had equal trace hashes in two JVMs with different identity hash codes, so the simulator is an unlikely source of such failures.
 
 Awaitility's `ignoreException` matches no subclass. So `GrowthRun.retryCall` does not repeat a call after a `RequestException`, and is stricter than its name says. It is unchanged.
+
+## Full runs of 0.5.0
+
+| Commit | Failure | Cause and change |
+|---|---|---|
+| A trial merge, on a busy machine | `CodecPropertyTest`, Spotless, `S3ProcessTest` | Two omissions, and [a bug](bugs/archive-interrupted-upload-overflows-stack.md) |
+| e4bba088 | `AclTest` | It set a property that Netty reads once, so it failed if an earlier class in its JVM had loaded that. The build now sets it |
+| | `SendHistoryTest` | It waited for four failed calls during one pause, and only three failed. By inference, the client had left the paused leader. It now repeats the pause until four have failed |
+| 22466dd1 | `AclTest` of the 4.x client | That module shares the source, and lacked the property. It has it now |

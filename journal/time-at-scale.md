@@ -202,3 +202,50 @@ One group on one machine [fails over within a second](failover-warm-up.md), so o
 all leaders are killed? How do 0.4.0 and 0.5.0 compare on the same machines, and what is the highest rate that those hold? Two groups rehearse the scripts.
 
 ## Release 0.5.0
+
+The method is as above, with `three-failures.yaml --clients 3 --members 1 --duration 90s --preload-time 40s`. All 24 leaders are killed at 50 s and stay down. At 60 s the producers return, and the burst falls due.
+The hosts withheld up to 67% of a machine's time.
+
+### What the failover waited for
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A new leader's commit window did not grow | Admission was over half of an acknowledgement | [A floor](window-floor.md) |
+| Each checkpoint stopped the replica thread for 60 to 100 ms | A profile. Afterwards about 17 ms, on another machine | [One pass](checkpoint-capture.md) |
+| 240 returning producers loaded their topics quadratically | 11% of a leader's replica thread | [Merged images](bugs/client-topic-lookups-are-quadratic.md) |
+| Each connection sent 140 frames a second, whatever its round trip | A generator's sockets had 56,000 segments a second, 20,000 of them for deliveries | [Batches by the round trip](self-clocked-batching.md) |
+
+**Only the floor has a run by itself.** Both runs of that pair failed millions of sends, and the one with the floor had **23,456 timers up to 9.9 s late**. In it, a machine that was 2.5 times slower than the others, with little stolen time,
+won an election. It committed a fifth of its load once the producers returned, and led for 54 s. That case has no fix of its own, and did not recur on other machines.
+In another pair, waiting a whole round trip instead of 8 ms lowered a generator's segments by 11%, and the p99 of the last three windows from 133 to 730 ms to 95 to 118 ms.
+
+### 416b3305 against e4bba088
+
+Three alternating pairs on the same machines, each release with its own clients. No run had a violation. Percentiles are the median generator's, of acknowledgements, in ms.
+
+| | 416b3305 | e4bba088 |
+|---|---|---|
+| Failed sends | 550,374; 292,016; 0 | 0; 0; 0 |
+| The worst p99 of the five windows before the kills | 1,303; 1,697; 436 | 150; 79; 106 |
+| The window of the kills: p99 | 4,999; 10,387; 2,396 | 552; 642; 600 |
+| The three later windows: worst p50 | 2,565; 2,377; 510 | 24; 38; 32 |
+| Their worst p99 | 6,730; 8,536; 4,493 | **223; 555; 595** |
+| The worst generator's worst p99 | 12,182; 11,444; 5,403 | 1,428; 1,072; 1,067 |
+| Two bare round trips: p50, p99 | 13, 91; 14, 89; 13, 71 | 8, 63; 8, 65; 8, 65 |
+| `flash-sale --saturate` at 256 B for 30 s, one run each | 1,990,000/s | 2,742,000/s |
+
+Twice the bare p99 is about 128 ms. That is met in 14 of 15 windows before the kills, and in **none of the 9** after theirs. The old saturation rose from 1.6 to 2.6 million in its three windows, so that gain is uncertain.
+
+Where the time goes in the last pair: the median machine, the 90th percentile and the last. The limit of a leader's part is 2.9 ms. Three nodes' samples are missing.
+
+| | Before the faults: 416b3305 | e4bba088 | From 64 s: 416b3305 | e4bba088 |
+|---|---|---|---|---|
+| Arrival at the leader to acknowledgement, ms | 9.6; 22; 56 | 7.4; 14; 29 | 40; 174; 320 | 12; 33; 57 |
+| Of that, admission | 0.6; 7.5; 40 | 0; 0; 0.2 | 19; 127; 278 | 0; 0; 0.1 |
+| Writing | 2.6; 5.4; 6.7 | 2.9; 7.2; 7.7 | 5.4; 13; 39 | 3.1; 11; 22 |
+| Replicating | 3.6; 6.8; 7.8 | 2.7; 6.9; 15 | 11; 32; 48 | 6.6; 23; 30 |
+| The median leader's time, %: user, kernel, stolen, idle; disk busy | 16, 38, 6, 37; 20 | 15, 36, 6, 37; 22 | 22, 37, 8, 31; 22 | 18, 34, 9, 35; 24 |
+| Segments a second with the tunnels', thousands: leader, follower, generator | 122, 56, 181 | 103, 37, 115 | 136, 46, 136 | 102, 35, 99 |
+
+**What stands in the way.** With one node down, the slower of the other two is in every commit. The slowest leaders either lose 34 to 51% of their time, or wait 55 ms for their only follower.
+Packets still take a third of a leader's machine. With 7,200 topics, a leader's retention scans stall it for 30 to 50 ms about every 6 s; that is not changed.
