@@ -130,19 +130,21 @@ by a group that has served a removed broker; no object is deleted while a member
 - **Not run at the limits:** the highest rate within limits, `benchmarks/disk-latency` beside [the ceiling](disk-stalls.md), twice the peak, ten times the timers or topics, a hot key, a move or rebuild at peak, stock clients with TLS, and overload with [the new floor](window-floor.md).
 - **No independent test** of joint membership, superseded nodes, the quotas of moves, the new defaults or the batching. No rolling upgrade from real 0.4.0 nodes has run since `HELLO`, `GroupReport` and the entry header changed.
 - **Files in `bugs/`.** 44 reproduced bugs of 0.4.0 are named in none. Some are open, and others are fixed under another name, such as those of clocks and of moved ids. Each needs its name in a file.
-- **A second reading** of all 108 tests, checkers and benchmarks that have lost lines: [test-changes.md](test-changes.md) has not been compared with that list, which includes `SplitTimerTest`, `FixedSeedsTest`, `benchmarks/grpc` and `benchmarks/rocketmq-clients`.
+- **A second reading** of all 126 tests, checkers and benchmarks that have lost lines: [test-changes.md](test-changes.md) has not been compared with that list, which includes `SplitTimerTest`, `FixedSeedsTest`, `benchmarks/grpc` and `benchmarks/rocketmq-clients`.
 - **Failing tests for fixes.** The rejoin's moved history, promotion and rebuild have only reproducers and `LogForkTest`. A new leader's limit on its commit position, and several clock paths, have no test of their own.
-- **The README** names only the worst open bugs; docs/known-issues.md lacks those of the console and the migration.
-- **Expected-failure tests** for the first table, and for the other cases above that have none.
+  No test was seen to fail without [the TLS fix](bugs/archive-interrupted-upload-overflows-stack.md), [the one-pass capture](checkpoint-capture.md), [the unstarted queue's count](bugs/growth-move-counts-from-negative-offset.md) or `restartIfRecreated`.
+  The capture and [the windows' floor](window-floor.md) have no file in `bugs/`. Not all reproducers have run on the final code.
+- **The README** names only the worst open bugs, and lacks the slow leader, the search with a wrong clock and the unmeasured timers; docs/known-issues.md lacks those of the console and the migration.
+- **Expected-failure tests** for the first table, and for the other cases above that have none: among them the slow leader, the size limits at `remove-group`, and the remaining cases of replacement and promotion.
 - **Independent runs.** Six have covered the core, the clients, the operator's tools and the earlier fixes of 0.5.0. They found 28 bugs, three of them caused by those fixes. None has covered the confirmed topic changes, rejoin and adoption,
   a move that one side has lost, the ids of moved records, the fencing of regions, the positions in a split's child, or the repairs of those three bugs.
 - **The reproducers of 0.4.0** ran once together, before the fixes of quotas and defaults, on 864b6025 and a busy machine: 59 of 80 pass, 18 show a bug of the first table, and three reject a fix and passed only in adapted form or in tests.
   Of those three, the old client on another broker's queue parses a table as JSON, the stale metadata needs `spare-reuse=any-group`, and the rejoin beside a lost group needs `--abandon-groups`.
   Three passes show no fix: the adopted timers' script reaches no check, and nobody has worked on the copied history's age or the removed nodes' pulls.
 - **Causes.** Unknown: the set-up of the Remoting `StandbyRegionTest`, and growth seeds 102703 and 200227.
-  Only inferred: `SealConversionLoadTest`, `ArchivedTopicTest`, `GrowthLoadTest`, `SelfHealingTest`, `SplitTimerTest`, `StandbyCommandTest`, `SubscriptionHistoryTest`, the exhausted ports, and seeds 112, 101015 and 101143.
+  Only inferred: `SendHistoryTest`, the violations of two `timer-burst` runs, `SealConversionLoadTest`, `ArchivedTopicTest`, `GrowthLoadTest`, `SelfHealingTest`, `SplitTimerTest`, `StandbyCommandTest`, `SubscriptionHistoryTest`, the exhausted ports, and seeds 112, 101015 and 101143.
   `DeterminismTest` and `PurgeCrashTest` exceed their 5 minutes at a load average above 100.
-- **[Weaker tests](test-changes.md#changes-for-050)** are not restored: the waits in `SealConversionLoadTest` and `ArchivedTopicTest`, and the repeated lock requests.
+- **[Weaker tests](test-changes.md#changes-for-050)** are not restored: the waits in `SealConversionLoadTest` and `ArchivedTopicTest`, the repeated lock requests, and `PromoteSurvivorTest`.
 - **Duplicated code:** `LogComparison` and `DivergenceDetector`, and the set-ups of the rejoin's tests.
 - **Journal files with options and their numbers** for `split-delay`, `spare-reuse` and the limits on requests in large clusters. Each has only a section or a bug's file, and one option was built.
 
