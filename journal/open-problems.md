@@ -130,7 +130,7 @@ by a group that has served a removed broker; no object is deleted while a member
 - **Not run at the limits:** the highest rate within limits, `benchmarks/disk-latency` beside [the ceiling](disk-stalls.md), twice the peak, ten times the timers or topics, a hot key, a move or rebuild at peak, stock clients with TLS, and overload with [the new floor](window-floor.md).
 - **No independent test** of joint membership, superseded nodes, the quotas of moves, the new defaults or the batching. No rolling upgrade from real 0.4.0 nodes has run since `HELLO`, `GroupReport` and the entry header changed.
 - **Files in `bugs/`.** 44 reproduced bugs of 0.4.0 are named in none. Some are open, and others are fixed under another name, such as those of clocks and of moved ids. Each needs its name in a file.
-- **A second reading** of all 126 tests, checkers and benchmarks that have lost lines: [test-changes.md](test-changes.md) has not been compared with that list, which includes `SplitTimerTest`, `FixedSeedsTest`, `benchmarks/grpc` and `benchmarks/rocketmq-clients`.
+- **A second reading** of all 126 tests, checkers and benchmarks that have lost lines: [test-changes.md](test-changes.md) has not been compared with that list. `benchmarks/grpc` has no verdict.
 - **Failing tests for fixes.** The rejoin's moved history, promotion and rebuild have only reproducers and `LogForkTest`. A new leader's limit on its commit position, and several clock paths, have no test of their own.
   No test was seen to fail without [the TLS fix](bugs/archive-interrupted-upload-overflows-stack.md), [the one-pass capture](checkpoint-capture.md), [the unstarted queue's count](bugs/growth-move-counts-from-negative-offset.md) or `restartIfRecreated`.
   The capture and [the windows' floor](window-floor.md) have no file in `bugs/`. Not all reproducers have run on the final code.
@@ -144,7 +144,7 @@ by a group that has served a removed broker; no object is deleted while a member
 - **Causes.** Unknown: the set-up of the Remoting `StandbyRegionTest`, and growth seeds 102703 and 200227.
   Only inferred: `SendHistoryTest`, the violations of two `timer-burst` runs, `SealConversionLoadTest`, `ArchivedTopicTest`, `GrowthLoadTest`, `SelfHealingTest`, `SplitTimerTest`, `StandbyCommandTest`, `SubscriptionHistoryTest`, the exhausted ports, and seeds 112, 101015 and 101143.
   `DeterminismTest` and `PurgeCrashTest` exceed their 5 minutes at a load average above 100.
-- **[Weaker tests](test-changes.md#changes-for-050)** are not restored: the waits in `SealConversionLoadTest` and `ArchivedTopicTest`, the repeated lock requests, and `PromoteSurvivorTest`.
+- **[Weaker tests](test-changes.md#changes-for-050)** are not restored: the waits in `SealConversionLoadTest` and `ArchivedTopicTest`, the repeated lock requests, `PromoteSurvivorTest`, `KeySearchTimeLimitTest` and `SplitTimerTest`.
 - **Duplicated code:** `LogComparison` and `DivergenceDetector`, and the set-ups of the rejoin's tests.
 - **Journal files with options and their numbers** for `split-delay`, `spare-reuse` and the limits on requests in large clusters. Each has only a section or a bug's file, and one option was built.
 

@@ -641,4 +641,11 @@ Seed 39 is back in the sweep. A later reader judged the first weaker, and the se
 | `ProducerPacingTest`, `OrderFlowTest`, `RepairFixture` | Narrower, with the intended behavior. The last no longer copies full segments |
 | `RoundPacerTest`, `QuotaPolicyTest`, `MessageCommandTest`, `MigrationScenarioTest`, the generator's carriers, and the rest | As strict |
 
-**No second reader has seen** the changes of `SendHistoryTest` and `AclTest` that [the full runs](test-suite.md#full-runs-of-050) led to.
+A further reader compared these with 416b3305, or with the state before [the full runs](test-suite.md#full-runs-of-050):
+
+| Test | Verdict |
+|---|---|
+| `KeySearchTimeLimitTest` | **Weaker, and not restored.** The marker of an incomplete result satisfies its expected failure. Require one match |
+| `SplitTimerTest` | **Narrower, and not restored.** A consumer without a route query after the split no longer has the limit of 5 s |
+| `SendHistoryTest`, `AclTest`, `FixedSeedsTest`, `ArchiveReplayTest`, `MergeScenarioTest`, the script that replaces `benchmarks/rocketmq-clients` | As strict |
+| `benchmarks/grpc` | Not judged: does `benchmarks/interfaces` keep `--strict`, the pinning and three endpoints? |
