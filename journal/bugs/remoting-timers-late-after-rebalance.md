@@ -73,5 +73,6 @@ Tests that need a split in the middle of a backlog set the delay to 0, which is 
 
 - If a member joins or leaves during the delay, or in the 3 s before it, the group must rebalance, with whatever routes its members have. A queue can then lack a member until the split.
   `SplitTimerTest#timersAreOnTimeIfAMemberJoinsDuringTheDelay` is expected to fail. The member list names no topic and the node does not know a member's route, so it cannot compensate.
+- A consumer whose route query fails, or whose `pollNameServerInterval` exceeds the delay, finds a child only at its next query. `SplitTimerTest#timersAreOnTimeIfAMemberMissesTheDelay` is expected to fail.
 - An independent run with default settings had timers at most 4 s late, instead of 18 to 25 s. On saturated cores, an orderly consumer once locked a child 4 s after its split and pulled it 2.4 s later, so 7 timers were up to 6.6 s late. That was not examined, and has no test.
 - By reading: a reset or a lock's release lifts the refusal only on the node that saw it, so in a topic on several brokers that queue can wait for the split.

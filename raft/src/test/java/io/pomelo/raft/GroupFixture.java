@@ -3,6 +3,7 @@ package io.pomelo.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
 import io.pomelo.raft.state.EntryPayload;
@@ -43,25 +44,32 @@ final class GroupFixture {
     this.isLoadEnabled = isLoadEnabled;
   }
 
-  /** A newly applied command must be synced on a majority. A node that is down may have it. */
+  /**
+   * A newly applied command must be synced on a majority, or on both majorities of a joint
+   * membership. A node that is down may have it.
+   */
   private void checkDurability(long position) {
-    List<ReplicaStatus> statuses =
-        group.getNodes().stream()
-            .filter(SimulatedNode::isStarted)
-            .map(SimulatedNode::getStatus)
+    List<SimulatedNode<CheckedMachine>> startedNodes =
+        group.getNodes().stream().filter(SimulatedNode::isStarted).toList();
+    List<Integer> unsyncedIds =
+        startedNodes.stream()
+            .filter(node -> node.getStatus().durablePosition() < position)
+            .map(SimulatedNode::getNodeId)
             .toList();
-    int voterCount =
-        statuses.stream()
-            .map(ReplicaStatus::membership)
-            // Each half of a joint membership lacks one of its voters.
-            .mapToInt(membership -> membership.voters().size() - (membership.isJoint() ? 1 : 0))
-            .min()
-            .orElse(0);
-    long unsyncedCount =
-        statuses.stream().filter(status -> status.durablePosition() < position).count();
-    assertThat(group.getNodes().size() - unsyncedCount)
-        .as("nodes that have synced position %d", position)
-        .isGreaterThan(voterCount / 2);
+    assertThat(startedNodes)
+        .extracting(node -> node.getStatus().membership())
+        .as("memberships while nodes %s have not synced position %d", unsyncedIds, position)
+        .anyMatch(membership -> hasMajorityWithout(membership, unsyncedIds));
+  }
+
+  private static boolean hasMajorityWithout(Membership membership, List<Integer> excludedIds) {
+    Membership.Replacement replacement = membership.replacement();
+    if (replacement != null) {
+      return hasMajorityWithout(membership.removeNode(replacement.oldNodeId()), excludedIds)
+          && hasMajorityWithout(membership.removeNode(replacement.newNodeId()), excludedIds);
+    }
+    List<Integer> voterIds = membership.getVoterIds();
+    return voterIds.stream().filter(id -> !excludedIds.contains(id)).count() > voterIds.size() / 2;
   }
 
   /** Proposes on every node that believes it leads, so deposed leaders create conflicts. */

@@ -156,6 +156,17 @@ class SplitTimerTest extends Scenario {
   }
 
   @Test
+  @ExpectedFailure(bug = "remoting-timers-late-after-rebalance", message = "after the split")
+  void timersAreOnTimeIfAMemberMissesTheDelay() throws Exception {
+    startMember("member-a");
+    awaitBodies(receivedByGroup.get("concurrent"), sendTimers("before", Instant.now()));
+
+    admin.getGrowth().raiseQueueCount(topic, 4);
+
+    checkTimers("after", Instant.now());
+  }
+
+  @Test
   void memberThatMissesTheDelayGetsAChildsTimersAfterItsNextRouteQuery() throws Exception {
     startMember("member-a");
     List<MessageExt> received = receivedByGroup.get("concurrent");

@@ -164,9 +164,6 @@ class PromoteSurvivorTest {
   void waitsForAnAddedGroupThatOnlyTheClusterDirectoryKnows() throws Exception {
     cluster.stopNode(2);
     cluster.addGroups(1);
-    // An alteration returns once group 1 has the metadata, which the controller then copies.
-    runOnCluster("topic create refunds --queues 2").parseJson();
-    runOnCluster("topic alter refunds --retention 1d").parseJson();
     cluster.killNodes(List.of(0, 1, 3, 4, 5));
     fileSystem.deleteRecursively(cluster.getDataDirectory(1));
     cluster.restartNodes(List.of(1, 2));

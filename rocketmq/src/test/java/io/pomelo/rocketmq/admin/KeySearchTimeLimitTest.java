@@ -120,7 +120,7 @@ class KeySearchTimeLimitTest {
   void searchFindsADistantMessageThatIsNotIndexedYet() {
     addLookupKey(0);
 
-    assertThat(searchKey().bodyParts()).as("messages with the key").isNotEmpty();
+    assertThat(listMatches(searchKey())).as("messages with the key").hasSize(1);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.pomelo.bench.checker.Outage;
 import io.pomelo.client.SendResult;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.GroupStatus;
@@ -120,6 +121,24 @@ class AutomaticReplacementScenarioTest {
                         voter -> healthyIds.contains(voter.nodeId()) ? 1 : 0)
                     == 1,
             "has a majority in the two healthy nodes");
+    resume.run();
+    scenario.checkPromises();
+  }
+
+  /** Format version 4 has no joint membership. */
+  @Test
+  void stalledFollowerLeavesBeforeItsSuccessorVotesAtFormatVersion4() {
+    startCluster(new ClusterShape(1, 3, 1), FormatVersion.V4);
+    Machine stalled = scenario.listFollowers().getFirst();
+    Runnable resume = stalled.getDisk().stallTasks();
+    Set<Integer> voterCounts = new HashSet<>();
+    scenario.observeBrokers(
+        (machine, _) ->
+            voterCounts.add(Scenario.getReplica(machine).getStatus().membership().voters().size()));
+
+    awaitReplacement(stalled);
+
+    assertThat(voterCounts).contains(3).doesNotContain(4);
     resume.run();
     scenario.checkPromises();
   }
@@ -527,7 +546,11 @@ class AutomaticReplacementScenarioTest {
   }
 
   private void startCluster(int groupCount, int replicaCount, int spareCount) {
-    scenario = new Scenario(new ClusterShape(groupCount, replicaCount, spareCount));
+    startCluster(new ClusterShape(groupCount, replicaCount, spareCount), FormatVersion.CURRENT);
+  }
+
+  private void startCluster(ClusterShape shape, int formatVersion) {
+    scenario = new Scenario(shape, formatVersion);
     scenario.changeSetting(ClusterSetting.REPLACEMENT_DELAY, DELAY_MS + "ms");
     scenario.runForMs(4000);
     awaitSettledGroups();

@@ -93,13 +93,11 @@ final class Scenario {
   }
 
   Scenario(ClusterShape shape) {
-    this(
-        shape,
-        BROKER_OPTIONS,
-        REPLICA_OPTIONS,
-        FormatVersion.CURRENT,
-        SEED,
-        /* spareGroupCount= */ 0);
+    this(shape, FormatVersion.CURRENT);
+  }
+
+  Scenario(ClusterShape shape, int formatVersion) {
+    this(shape, BROKER_OPTIONS, REPLICA_OPTIONS, formatVersion, SEED, /* spareGroupCount= */ 0);
   }
 
   private Scenario(
