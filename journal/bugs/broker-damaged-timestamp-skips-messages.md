@@ -1,6 +1,7 @@
 # A damaged timestamp made a reset to a time skip messages
 
 - **Found by:** an independent model that tested disk and clock faults. One flipped bit in an entry's header made the reset omit that entry, and nothing reported the damage.
+- **Reported as:** `disk-damaged-timestamp-makes-reset-skip-messages`.
 - **Cause:** `LogTimeSearch` read entry headers without the entry's checksum. `CommandTimes` and `LogTimeWalk` copied such timestamps into
   moved and archived history.
 - **Fix:** all three verify an entry before they use its timestamp. Damage starts a repair, and they use the timeline's bound meanwhile, which skips

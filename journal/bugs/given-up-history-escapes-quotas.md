@@ -1,6 +1,7 @@
 # History that a source kept for a move counted toward no quota
 
 - **Found by:** an independent model that tested limits.
+- **Reported as:** `limits-given-up-history-escapes-quotas`.
 - **Symptom:** A group handed half of its keys to a new group, which went down before it had copied their history. One topic's timers then filled the source to 90%, and all topics got `DISK_FULL`.
 - **Cause:** Given-up and hidden queues cannot expire, but the automatic quotas omitted them.
 - **Fix:** `MoveSizeMeter` measures them once the disk is 40% full, and `QuotaPolicy` counts them like pending messages, so they delete no backlog by themselves. The first 10% of the capacity do not lower the backlogs' quotas: otherwise a source that has given up all its 70% of history would refuse every small backlog.

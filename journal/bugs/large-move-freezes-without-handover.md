@@ -1,6 +1,7 @@
 # A move of many subscribed queues never fitted into its freeze
 
 - **Found by:** An independent model that tested limits.
+- **Reported as:** `limits-large-move-freezes-without-handover`.
 - **Symptom:** With 200,000 queues and eight consumer groups, a move froze 18 times in 100 s, paused sends each time, and never handed over.
 - **Cause:** A freeze exports an entry for each subscription of each queue, within 800 ms, and nothing bounded their count.
 - **Fix:** `HandoverUnits` divides a plan into [small shards](../move-cost.md#smaller-units), which ended the reported case. It now counts a queue once for every eight subscriptions, so that a unit has at most about 32,000 entries.

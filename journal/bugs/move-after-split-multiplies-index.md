@@ -1,6 +1,7 @@
 # A move after a split stored the parent's index once for each child
 
 - **Found by:** An independent model that tested limits.
+- **Reported as:** `limits-move-after-split-multiplies-index`.
 - **Symptom:** After 8 queues were split into 512, a new group needed over 320 MiB of index for 50 MiB of records. It expired history early, or with a backlog filled its disk.
 - **Cause:** Offsets never change, so each moved child's imported row had an entry of 40 bytes for every sibling's offset.
 - **Fix:** From format version 5, siblings are [copied together](../../docs/formats/queue-history.md#shared-imports) into one row, for the backlog and for the history. The remaining bytes of a move count messages instead of offsets.

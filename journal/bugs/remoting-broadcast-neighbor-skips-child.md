@@ -1,6 +1,7 @@
 # A broadcast consumer skipped a split's child if a new consumer shared its connection
 
 - **Found by:** An independent model that tested stock clients.
+- **Reported as:** `stock-broadcast-neighbor-skips-child`.
 - **Symptom:** A consumer with stored offsets restarted after a split, in one process with a new broadcast group. It skipped all 120 messages of the new queue.
 - **Cause:** A query for a queue's end names no group. `BroadcastStarts` took a push consumer for new if anything on its connection had queried the lower queues.
 - **Fix:** The connection's burst of queries is gone. A consumer is new only if its own first pulls, including that of queue 0, each have a query of their own, and its report (request 307) has no offset on the broker. It is asked before any of its pulls is answered, since it stores the offset of an empty response.

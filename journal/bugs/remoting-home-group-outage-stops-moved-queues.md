@@ -1,6 +1,7 @@
 # The outage of a home group stopped the queues that had moved away
 
 - **Found by:** the reproducer of [remoting-finished-predecessor-blocks-locks](remoting-finished-predecessor-blocks-locks.md), on 03d67568.
+- **Reported as:** `history-moved-queue-needs-former-group` and `stock-former-group-outage-stops-moved-queue`.
 - **Symptom:** After `add-group`, group 0 lost its majority. An orderly consumer got 0 of 20 timers of the queues that had moved to the healthy group 1.
 - **Cause:** A moved queue keeps its broker name, so its requests go to a node of the home group. Four things there depended on that group.
 

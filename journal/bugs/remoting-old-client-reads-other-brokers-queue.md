@@ -1,6 +1,7 @@
 # A client before 4.9.5 was served another broker's queue
 
 - **Found by:** An independent model that tested stock clients.
+- **Reported as:** `stock-old-client-reads-other-brokers-queue`.
 - **Symptom:** After `remove-group`, `add-group` and `rebalance`, a 4.9.4 consumer's pulls of `group-1` were served from `group-0`. It committed that queue's offset in its own, and 200 of 440 messages reached no consumer.
 - **Cause:** A request without a broker name was refused only while the node served two brokers. The client's route still led there after another group had taken the broker over.
 - **Fix:** Before a name server leads such a client to a substitute group, it stores the pair in the metadata (`BrokerSubstitutions`). The group then refuses for as long as the topic has queues on two brokers that were ever routed to it.

@@ -1,6 +1,7 @@
 # After a large split nothing expired, and all topics got `DISK_FULL`
 
 - **Found by:** An independent model that tested limits.
+- **Reported as:** `limits-split-stops-early-expiry`.
 - **Symptom:** A topic with 1.4 million consumed messages was raised from 8 to 16,384 queues. No byte expired early, the disk reached 90%, and every send failed.
 - **Cause:** Early expiry waits for the size of each queue's history. Each child's measurement read its parent's whole index: 2.9 billion entries. The backlog quota, the reclaim search, the cutoff of a size limit and the archive's upload had the same cost.
 - **Fix:** `IndexScan` defers the queues that share a part, reads the part once, and passes each entry to its owner, which `OwnerIndex` finds by the routing hash. All those measurements use it, and `RowReaders` uses the index.

@@ -1,6 +1,7 @@
 # Accepted splits exhausted the heap of all nodes, also after a restart
 
 - **Found by:** An independent model that tested limits.
+- **Reported as:** `limits-splits-exhaust-heap-of-all-nodes`.
 - **Symptom:** Doubling 15 topics from 8 to 8,192 queues at a `memory-budget` of 256MiB took the metadata share to five times its limit. The nodes ended with `OutOfMemoryError`, and did so again at each start.
 - **Cause:** The controller admitted a split by its topics, ranges and subscriptions. Only the broker groups know the layouts, lineages, ancestries and given-up queues, and they added those without a check.
   A checkpoint also decoded each inherited part once for every child: 776,000 objects, 68 MB of a live heap of 244 MB.
