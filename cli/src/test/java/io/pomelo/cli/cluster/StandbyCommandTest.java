@@ -12,11 +12,17 @@ import io.pomelo.client.Producer;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.server.backup.BackupDirectory;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalClusterBuilder;
 import io.pomelo.server.cluster.LocalRegions;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.Setting;
+import io.pomelo.server.config.Settings;
 import io.pomelo.server.layout.ClusterDirectory;
+import io.pomelo.server.layout.ClusterExtension;
+import io.pomelo.server.layout.ClusterHost;
 import io.pomelo.server.layout.ClusterLayout;
 import io.pomelo.server.layout.FreePorts;
 import java.io.IOException;
@@ -316,6 +322,72 @@ class StandbyCommandTest {
                             assertThat(text)
                                 .contains("has its data until", "pomelo cluster standby failover")
                                 .doesNotContain("promote-survivor")));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "user-standby-add-takes-primary-spare", message = "both have node-id 3")
+  void additionSkipsTheUnregisteredAndRemovedSparesOfThePrimary() throws Exception {
+    startRegions(LocalCluster.builder(getClusterDirectory()));
+    ClusterDirectory first = new ClusterDirectory(getClusterDirectory());
+    String spareAddress =
+        ClusterExtension.writeSpares(
+                first, List.of(ClusterHost.ofNode(first.readConfigs().getFirst())), 1, _ -> {})
+            .getFirst()
+            .clientAddress()
+            .toString();
+
+    regions.addStandby(0);
+
+    assertThat(regions.createAdmin().fetchView().plan().getStandby().nodes())
+        .map(node -> HostPort.parse(node.clientAddress()))
+        .isEqualTo(first.getSecondRegion().listRegionAddresses());
+    runCluster("add-spare", "--nodes", spareAddress).parseJson();
+
+    // Without --directory, the command neither stops the node nor marks it as removed.
+    String servers = regions.openFirstRegion().getServers();
+    CommandResult.runOnServers(servers, "cluster remove-spare 3 --force").parseJson();
+    regions.addStandby(0);
+
+    assertThat(regions.createAdmin().fetchView().plan().getStandby().hasAddress(spareAddress))
+        .isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "user-switchover-splits-backup-history", message = "after the switchover")
+  void storedBackupsHaveOneLineageAcrossASwitchoverAndAFailover() throws Exception {
+    String url = "file:" + Files.createDirectory(directory.resolve("objects"));
+    startRegions(
+        LocalCluster.builder(getClusterDirectory())
+            .budgets(new Settings().set(Setting.OBJECT_STORE, url)));
+    assertThat(takeBackup(url)).containsExactly(1);
+
+    runStandby("switchover").parseJson();
+    assertThat(takeBackup(url)).as("the backups after the switchover").containsExactly(2);
+
+    LocalCluster second = regions.openSecondRegion();
+    regions.createAdmin().awaitCopies(TIMEOUT);
+    second.killNodes(second.listNodeIds());
+    await().atMost(TIMEOUT).untilAsserted(() -> runStandby("failover", "--force").parseJson());
+    assertThat(takeBackup(url))
+        .as("the backups while the old primary may have unshipped data")
+        .containsExactly(2, 3);
+    openBackups(url).checkSingleLineage();
+
+    runStandby("remove", "--force").parseJson();
+    assertThat(takeBackup(url)).as("the backups after the fence has ended").containsExactly(4);
+  }
+
+  /** Returns the numbers of the backups that remain. */
+  private List<Integer> takeBackup(String url) throws IOException {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> runCluster("backup", "--to", url, "--keep=1").parseJson());
+    return openBackups(url).listNumbers();
+  }
+
+  private static BackupDirectory openBackups(String url) {
+    return new BackupDirectory(
+        BackupLocations.openStore(BackupLocations.findStoreSettings(url, new Settings())));
   }
 
   private String scrapeLeader() throws Exception {
