@@ -114,6 +114,7 @@ final class ClusterInitCommand implements Callable<Integer> {
     }
     if (!insecure) {
       new ClusterSecurity(cluster).checkAuthorityUsable();
+      new ClusterSecurity(cluster).checkCanSecureNewNodes();
       commonSettings.set(Setting.SECURITY_DIRECTORY, ClusterSecurity.NODE_SUBDIRECTORY);
     }
     cluster.writeSettings(
@@ -126,7 +127,7 @@ final class ClusterInitCommand implements Callable<Integer> {
     if (!insecure) {
       ClusterSecurity security = new ClusterSecurity(cluster);
       boolean hadAdminFile = Files.exists(security.getAdminFile());
-      security.secureNodes(false);
+      security.secureNewRegion();
       if (!hadAdminFile) {
         output.getErr().print("Wrote " + security.getAdminFile() + ". ");
       }

@@ -2,6 +2,7 @@ package io.pomelo.cli.cluster;
 
 import io.pomelo.cli.common.ForceOption;
 import io.pomelo.cli.common.OutputOption;
+import io.pomelo.server.config.HostPort;
 import io.pomelo.server.layout.ClusterDirectory;
 import io.pomelo.server.layout.ClusterSecurity;
 import io.pomelo.server.security.ClusterKeys;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "secure",
     description = {
-      "Write the certificates that a cluster directory's nodes need.",
+      "Write the certificates that a cluster directory's nodes need, in both regions.",
       "It secures an unsecured cluster, follows a changed advertised-host, and renews certificates that expire within 90 days. Repeating the command is safe."
     })
 final class ClusterSecureCommand implements Callable<Integer> {
@@ -72,21 +73,30 @@ final class ClusterSecureCommand implements Callable<Integer> {
       }
       keys.rotateAuthority(rotationStep);
     }
-    List<Integer> nodeIds = security.secureNodes(rotateAdminSecret);
+    List<ClusterSecurity.ChangedNode> nodes = security.secureNodes(rotateAdminSecret);
     for (Path file : credentialsFiles) {
       keys.updateCredentialsFile(file);
     }
     output.printRows(
         "changed_nodes",
-        nodeIds.stream()
-            .map(nodeId -> new NodeRow(nodeId, security.getSecurityDirectory(nodeId).toString()))
+        nodes.stream()
+            .map(node -> new NodeRow(node.nodeId(), node.securityDirectory().toString()))
             .toList());
     output
         .getErr()
         .println(
-            nodeIds.isEmpty()
+            nodes.isEmpty()
                 ? "All files are up to date."
                 : "Copy these nodes' files to their hosts. A secured node loads them by itself; an unsecured one needs a restart.");
+    List<HostPort> removedNodes = security.listRemovedNodes();
+    if (rotateAdminSecret && !removedNodes.isEmpty()) {
+      output
+          .getErr()
+          .println(
+              "The removed nodes "
+                  + removedNodes
+                  + " keep the previous secret; stop any that still runs.");
+    }
     return ExitCode.OK;
   }
 }

@@ -4,7 +4,9 @@ import io.pomelo.cli.common.CommandFailedException;
 import io.pomelo.cli.common.ServerOption;
 import io.pomelo.client.Credentials;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.region.Region;
+import io.pomelo.protocol.region.RegionPlan;
 import io.pomelo.server.admin.NodeConnector;
 import io.pomelo.server.admin.StandbyAdmin;
 import io.pomelo.server.admin.UpgradeFinalization;
@@ -81,15 +83,18 @@ final class ClusterSelector {
     if (nodes == null || !nodes.getFirstRegion().getSecondRegion().hasCluster()) {
       return;
     }
-    Region standby = createStandbyAdmin().fetchView().plan().getStandby();
-    if (nodes.readConfigs().stream()
-        .anyMatch(config -> standby.hasAddress(config.clientAddress().toString()))) {
+    RegionPlan plan = createStandbyAdmin().fetchView().plan();
+    if (hasNodeOf(nodes, plan.getStandby()) && !hasNodeOf(nodes, plan.getPrimary())) {
       ClusterDirectory first = nodes.getFirstRegion();
       throw new CommandFailedException(
           "the nodes in %s are the standby; pass --directory %s"
               .formatted(
                   nodes.path(), (first.equals(nodes) ? first.getSecondRegion() : first).path()));
     }
+  }
+
+  private static boolean hasNodeOf(ClusterDirectory nodes, Region region) throws IOException {
+    return nodes.hasAnyNode(region.nodes().stream().map(NodeDescriptor::clientAddress).toList());
   }
 
   void checkFinalized(String feature) throws IOException {

@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
     name = "add",
     description = {
       "Add a standby region, or give it the nodes of new groups, or replace its nodes.",
-      "With --directory alone, use the nodes in DIRECTORY/standby; on one machine, create and start them."
+      "With --directory alone, use the nodes in DIRECTORY/standby, or in DIRECTORY while that is the standby; on one machine, create and start them."
     })
 final class StandbyAddCommand implements Callable<Integer> {
   @Mixin private final ClusterSelector cluster = new ClusterSelector();

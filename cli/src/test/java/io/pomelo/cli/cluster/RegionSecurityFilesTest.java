@@ -4,7 +4,6 @@ import static io.pomelo.cli.CommandResult.runClusterCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.cli.CommandResult;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.server.layout.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,19 +31,16 @@ class RegionSecurityFilesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "user-secure-omits-standby-nodes", message = "the listed directories")
   void rotationWithTheFirstDirectoryChangesAndListsAllNodes() throws IOException {
     assertRotationsCoverAllNodes(first);
   }
 
   @Test
-  @ExpectedFailure(bug = "user-secure-skips-first-region", message = "the changed directories")
   void rotationWithTheSecondDirectoryChangesAndListsAllNodes() throws IOException {
     assertRotationsCoverAllNodes(second);
   }
 
   @Test
-  @ExpectedFailure(bug = "user-secure-omits-standby-nodes", message = "the listed directories")
   void changeOfOnlyAStandbyNodeIsListed() throws IOException {
     initializeSecondRegion().parseJson();
     Path securityDirectory = second.resolve("node-1/security");
@@ -54,7 +50,6 @@ class RegionSecurityFilesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "user-secure-omits-standby-nodes", message = "the removed nodes")
   void rotationNamesTheRemovedNodesThatKeepTheAdminSecret() throws IOException {
     new ClusterDirectory(first).markRemoved(3);
 
@@ -65,19 +60,16 @@ class RegionSecurityFilesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "added-node-lacks-certificate", message = "expected: 1")
   void spareIsRefusedUntilTheAuthorityKeyIsBack() throws IOException {
     assertSpareNeedsFile(first.resolve("authority/ca.key"), "has no key");
   }
 
   @Test
-  @ExpectedFailure(bug = "added-node-lacks-certificate", message = "node-4|Expecting")
   void spareIsRefusedUntilTheAdminFileIsBack() throws IOException {
     assertSpareNeedsFile(first.resolve("admin.credentials"), "admin.credentials is missing");
   }
 
   @Test
-  @ExpectedFailure(bug = "added-node-lacks-certificate", message = "expected: 1")
   void standbyGetsNoAdminSecretOfItsOwn() throws IOException {
     Files.delete(first.resolve("admin.credentials"));
 
@@ -136,7 +128,8 @@ class RegionSecurityFilesTest {
   private Map<Path, String> readSecurityDirectories() throws IOException {
     Map<Path, String> contents = new HashMap<>();
     try (Stream<Path> files = Files.walk(first)) {
-      for (Path file : files.filter(path -> path.getParent().endsWith("security")).sorted().toList()) {
+      for (Path file :
+          files.filter(path -> path.getParent().endsWith("security")).sorted().toList()) {
         contents.merge(file.getParent(), Files.readString(file), String::concat);
       }
     }

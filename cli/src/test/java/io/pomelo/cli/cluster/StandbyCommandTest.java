@@ -12,7 +12,6 @@ import io.pomelo.client.Producer;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.server.backup.BackupDirectory;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalClusterBuilder;
@@ -325,7 +324,6 @@ class StandbyCommandTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "user-standby-add-takes-primary-spare", message = "both have node-id 3")
   void additionSkipsTheUnregisteredAndRemovedSparesOfThePrimary() throws Exception {
     startRegions(LocalCluster.builder(getClusterDirectory()));
     ClusterDirectory first = new ClusterDirectory(getClusterDirectory());
@@ -353,7 +351,6 @@ class StandbyCommandTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "user-switchover-splits-backup-history", message = "after the switchover")
   void storedBackupsHaveOneLineageAcrossASwitchoverAndAFailover() throws Exception {
     String url = "file:" + Files.createDirectory(directory.resolve("objects"));
     startRegions(

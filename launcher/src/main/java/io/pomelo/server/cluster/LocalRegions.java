@@ -106,8 +106,8 @@ public final class LocalRegions {
   }
 
   /**
-   * Makes the nodes of the two directories that are not in the primary region its standby. On one
-   * machine, it first configures and starts a counterpart for each node that lacks one.
+   * Makes the nodes of the directory that is not the primary region's its standby. On one machine,
+   * it first configures and starts a counterpart for each node that lacks one.
    *
    * @param portOffset between the ports of the two regions, if the second one is new
    */
@@ -122,7 +122,20 @@ public final class LocalRegions {
           "the cluster in %s runs on several machines; run 'pomelo cluster init --hosts FILE --directory %s', start those nodes, and repeat the command"
               .formatted(first.path(), second.path()));
     }
-    createAdmin().addNodes(first.listClientAddresses());
+    StandbyAdmin admin = createAdmin();
+    admin.addNodes(selectStandbyDirectory(admin.listPrimaryAddresses()).listRegionAddresses());
+  }
+
+  /** The primary's directory may also have nodes that are not registered yet, or were removed. */
+  private ClusterDirectory selectStandbyDirectory(List<String> primaryAddresses)
+      throws IOException {
+    boolean isFirstPrimary = first.hasAnyNode(primaryAddresses);
+    if (isFirstPrimary == second.hasAnyNode(primaryAddresses)) {
+      throw new ConfigurationException(
+          "expected the primary region's nodes %s in exactly one of %s and %s; pass the standby's addresses with --nodes"
+              .formatted(primaryAddresses, first.path(), second.path()));
+    }
+    return isFirstPrimary ? second : first;
   }
 
   private static int getBasePort(ClusterDirectory region) throws IOException {

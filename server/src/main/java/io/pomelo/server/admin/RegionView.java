@@ -108,7 +108,7 @@ public record RegionView(
             NodeClient.STATUS_TIMEOUT);
   }
 
-  static RegionReport fetchReport(NodeClient node) throws IOException {
+  public static RegionReport fetchReport(NodeClient node) throws IOException {
     return RegionReport.decode(
         node.sendRequest(
             FrameType.EXCHANGE_REGIONS, ExchangeRegionsRequest.QUERY, NodeClient.STATUS_TIMEOUT));

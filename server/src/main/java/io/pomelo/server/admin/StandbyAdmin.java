@@ -3,6 +3,7 @@ package io.pomelo.server.admin;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.region.ChangeRegionsRequest;
@@ -32,6 +33,13 @@ public record StandbyAdmin(NodeConnector connector, List<HostPort> servers) {
 
   public RegionView fetchView() throws IOException {
     return RegionView.fetchView(connector, servers);
+  }
+
+  /** Returns the client addresses of the primary region's nodes. */
+  public List<String> listPrimaryAddresses() throws IOException {
+    return connector.fetchPlan(servers, NodeClient.STATUS_TIMEOUT).topology().nodes().stream()
+        .map(NodeMetadata::clientAddress)
+        .toList();
   }
 
   /**

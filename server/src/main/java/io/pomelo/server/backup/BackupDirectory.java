@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.region.RegionPlan;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.FileFormat;
 import io.pomelo.storage.object.ObjectStore;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -97,11 +99,13 @@ public final class BackupDirectory {
   /** Throws if the newest backup may be that of a trial restore, and so is no safe default. */
   public void checkSingleLineage() throws IOException {
     Map<Integer, BackupManifest> newestByNumber = new LinkedHashMap<>();
+    List<BackupLineage> lineages = new ArrayList<>();
     for (int number : files.isShared() ? listNumbers().reversed() : List.<Integer>of()) {
       BackupManifest manifest = readManifestIfIntact(number).orElse(null);
       if (manifest != null
-          && newestByNumber.values().stream()
-              .noneMatch(newer -> manifest.hasSameLineage(newer.decodePlan()))) {
+          && lineages.stream()
+              .noneMatch(lineage -> lineage.tryAddOrigin(manifest.decodeOrigin()))) {
+        lineages.add(new BackupLineage(manifest.decodeOrigin()));
         newestByNumber.put(number, manifest);
       }
     }
@@ -265,18 +269,24 @@ public final class BackupDirectory {
   }
 
   /**
-   * Deletes the backups of the cluster with {@code plan} before its newest {@code keptCount} intact
+   * Deletes the backups of the cluster {@code origin} before its newest {@code keptCount} intact
    * ones. Also deletes the unused chunks, unless a remaining manifest is unreadable, which may be
    * temporary.
    */
-  void pruneBackups(int keptCount, BootstrapPlan plan) throws IOException {
+  void pruneBackups(int keptCount, BackupOrigin origin) throws IOException {
+    BackupLineage lineage = new BackupLineage(origin);
     Set<String> usedChunks = new HashSet<>();
     int intactCount = 0;
     int ownCount = 0;
     for (int number : listNumbers().reversed()) {
       Optional<BackupManifest> manifest = readManifestIfIntact(number);
       boolean isOwn =
-          !files.isShared() || manifest.filter(intact -> intact.hasSameLineage(plan)).isPresent();
+          !files.isShared()
+              || manifest
+                  .map(BackupManifest::decodeOrigin)
+                  .filter(
+                      earlier -> lineage.tryAddOrigin(earlier) && !origin.mayLackDataOf(earlier))
+                  .isPresent();
       if (isOwn && ownCount >= keptCount) {
         files.deleteFiles(List.of(formatManifestName(number)));
       } else if (manifest.isPresent()) {
@@ -303,7 +313,7 @@ public final class BackupDirectory {
 
   /** Deletes the files of failed backups, unless a damaged manifest hides which ones it uses. */
   void deleteLeftovers(BootstrapPlan plan) throws IOException {
-    pruneBackups(Integer.MAX_VALUE, plan);
+    pruneBackups(Integer.MAX_VALUE, new BackupOrigin(plan.topology(), RegionPlan.NONE));
   }
 
   private static String formatManifestName(int number) {

@@ -4,15 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Encodable;
-import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.metadata.ShardTable;
-import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.region.RegionPlan;
 import io.pomelo.storage.archive.Manifest;
 import io.pomelo.storage.checkpoint.CheckpointFile;
 import io.pomelo.storage.log.LogPoint;
 import java.util.Base64;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  *     null if it refers to none, and {@link #WHILE_BACKUP_EXISTS} if it has holds
  * @param shards the encoded {@link ShardTable} just before the cut, in Base64; null up to release
  *     0.4.0
+ * @param regions the encoded {@link RegionPlan}, in Base64; null up to release 0.4.0, and outside
+ *     the object store
  */
 public record BackupManifest(
     long timeMs,
@@ -40,7 +40,8 @@ public record BackupManifest(
     @Nullable Boolean secured,
     @Nullable Long objectsKeptUntilMs,
     @Nullable Map<Integer, String> archives,
-    @Nullable String shards) {
+    @Nullable String shards,
+    @Nullable String regions) {
   public static final long WHILE_BACKUP_EXISTS = Long.MAX_VALUE;
 
   /** Whole entries, from the one after {@code previous} up to {@code last}. */
@@ -67,15 +68,17 @@ public record BackupManifest(
     return Base64.getEncoder().encodeToString(ByteBufUtil.getBytes(buffer));
   }
 
+  private static ByteBuf decodeBase64(String text) {
+    return Unpooled.wrappedBuffer(Base64.getDecoder().decode(text));
+  }
+
   public BootstrapPlan decodePlan() {
-    return BootstrapPlan.decode(Unpooled.wrappedBuffer(Base64.getDecoder().decode(plan)));
+    return BootstrapPlan.decode(decodeBase64(plan));
   }
 
   /** Returns the empty table if the backup has not recorded one. */
   public ShardTable decodeShards() {
-    return shards == null
-        ? ShardTable.EMPTY
-        : ShardTable.decode(Unpooled.wrappedBuffer(Base64.getDecoder().decode(shards)));
+    return shards == null ? ShardTable.EMPTY : ShardTable.decode(decodeBase64(shards));
   }
 
   Map<Integer, Manifest> decodeArchives() {
@@ -83,22 +86,15 @@ public record BackupManifest(
     if (archives != null) {
       archives.forEach(
           (groupId, archive) ->
-              manifestsByGroupId.put(
-                  groupId,
-                  Manifest.decode(Unpooled.wrappedBuffer(Base64.getDecoder().decode(archive)))));
+              manifestsByGroupId.put(groupId, Manifest.decode(decodeBase64(archive))));
     }
     return manifestsByGroupId;
   }
 
-  /**
-   * Returns whether the cluster with {@code other} continues this backup's, and is no restored
-   * copy. Two restores of one backup have the same generation, but not the same addresses.
-   */
-  boolean hasSameLineage(BootstrapPlan other) {
-    Topology topology = decodePlan().topology();
-    return RestoreGeneration.getGeneration(topology.version())
-            == RestoreGeneration.getGeneration(other.topology().version())
-        && !Collections.disjoint(topology.nodes(), other.topology().nodes());
+  BackupOrigin decodeOrigin() {
+    return new BackupOrigin(
+        decodePlan().topology(),
+        regions == null ? RegionPlan.NONE : RegionPlan.decode(decodeBase64(regions)));
   }
 
   public Optional<GroupCopy> findGroup(int groupId) {

@@ -5,11 +5,13 @@ import io.netty.buffer.ByteBufUtil;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
-import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.ShardTable;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.region.RegionPlan;
 import io.pomelo.server.admin.ClusterView;
 import io.pomelo.server.admin.LostMoveCheck;
+import io.pomelo.server.admin.NodeClient;
+import io.pomelo.server.admin.RegionView;
 import io.pomelo.server.admin.RemoteReplica;
 import io.pomelo.server.backup.BackupManifest.GroupCopy;
 import io.pomelo.server.support.ConcurrentTasks;
@@ -56,6 +58,7 @@ public final class ClusterBackup {
   private final Set<Integer> failedNodeIds = ConcurrentHashMap.newKeySet();
   private BootstrapPlan plan;
   private ShardTable shards = ShardTable.EMPTY;
+  private RegionPlan regions = RegionPlan.NONE;
   private long timeMs;
   private @Nullable Duration historyDuration;
   private final Map<Integer, String> archivesByGroupId = new ConcurrentSkipListMap<>();
@@ -125,7 +128,7 @@ public final class ClusterBackup {
       directory.deleteLeftovers(plan);
       try {
         BackupSummary summary = writeWithRetries();
-        directory.pruneBackups(keptCount, plan);
+        directory.pruneBackups(keptCount, new BackupOrigin(plan.topology(), regions));
         return summary;
       } catch (IOException | RuntimeException e) {
         try {
@@ -173,7 +176,8 @@ public final class ClusterBackup {
             cluster.connector().isSecured(),
             findObjectsKeptUntilMs(),
             archivesByGroupId,
-            BackupManifest.encodeBase64(shards));
+            BackupManifest.encodeBase64(shards),
+            storeId == null ? null : BackupManifest.encodeBase64(regions));
     int number = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
     directory.writeManifest(number, manifest);
     BackupObjects objects = directory.findObjects();
@@ -224,6 +228,9 @@ public final class ClusterBackup {
     shards = LostMoveCheck.fetchShards(cluster.fetchCurrentGroup(ClusterView.CONTROLLER));
     timeMs = System.currentTimeMillis();
     plan = fetchPlan();
+    if (storeId != null) {
+      regions = fetchRegions();
+    }
     endPositionsByGroupId.putAll(cut.readPositions());
     if (!fetchPlan().equals(plan)) {
       throw new IOException("the cluster's nodes or groups change without a pause");
@@ -247,11 +254,18 @@ public final class ClusterBackup {
     }
   }
 
+  private NodeClient findControllerLeader() throws IOException {
+    return cluster.createClient(
+        cluster.fetchCurrentGroup(ClusterView.CONTROLLER).getLeader(ClusterView.CONTROLLER));
+  }
+
+  private RegionPlan fetchRegions() throws IOException {
+    return Objects.requireNonNullElse(
+        RegionView.fetchReport(findControllerLeader()).plan(), RegionPlan.NONE);
+  }
+
   private BootstrapPlan fetchPlan() throws IOException {
-    NodeMetadata leader =
-        cluster.fetchCurrentGroup(ClusterView.CONTROLLER).getLeader(ClusterView.CONTROLLER);
-    BootstrapPlan current =
-        Objects.requireNonNull(cluster.createClient(leader).fetchStatus(true).plan());
+    BootstrapPlan current = Objects.requireNonNull(findControllerLeader().fetchStatus(true).plan());
     if (!new ClusterView(cluster.connector(), current, Map.of())
         .listRaftGroupIds()
         .equals(cluster.listRaftGroupIds())) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -30,6 +31,19 @@ public record ClusterDirectory(Path path) {
             && Files.exists(new ClusterDirectory(parent).getConfigFile(0))
         ? new ClusterDirectory(parent)
         : this;
+  }
+
+  /** Returns the first region, and the second if it exists, whichever of them this is. */
+  public List<ClusterDirectory> listRegions() throws IOException {
+    ClusterDirectory first = getFirstRegion();
+    ClusterDirectory second = first.getSecondRegion();
+    return second.hasCluster() ? List.of(first, second) : List.of(first);
+  }
+
+  /** Returns whether a node that is configured here has one of {@code clientAddresses}. */
+  public boolean hasAnyNode(Collection<String> clientAddresses) throws IOException {
+    return readConfigs().stream()
+        .anyMatch(config -> clientAddresses.contains(config.clientAddress().toString()));
   }
 
   public Path getNodeDirectory(int nodeId) {
@@ -127,21 +141,20 @@ public record ClusterDirectory(Path path) {
   /** Returns the client addresses of both regions, without those of removed nodes. */
   public List<HostPort> listClientAddresses() throws IOException {
     List<HostPort> addresses = new ArrayList<>();
-    ClusterDirectory first = getFirstRegion();
-    for (ClusterDirectory region : List.of(first, first.getSecondRegion())) {
-      if (region.equals(first) || region.hasCluster()) {
-        addresses.addAll(region.listRegionAddresses());
-      }
+    for (ClusterDirectory region : listRegions()) {
+      addresses.addAll(region.listRegionAddresses());
     }
     return addresses;
   }
 
   /** Like {@link #listClientAddresses}, without the nodes of the other region. */
   public List<HostPort> listRegionAddresses() throws IOException {
-    return readConfigs().stream()
-        .filter(config -> !isRemoved(config.nodeId()))
-        .map(NodeConfig::clientAddress)
-        .toList();
+    return readCurrentConfigs().stream().map(NodeConfig::clientAddress).toList();
+  }
+
+  /** Like {@link #readConfigs}, without removed nodes. */
+  List<NodeConfig> readCurrentConfigs() throws IOException {
+    return readConfigs().stream().filter(config -> !isRemoved(config.nodeId())).toList();
   }
 
   /** Returns the nodes of the groups that were added after {@code topology}, and not removed. */

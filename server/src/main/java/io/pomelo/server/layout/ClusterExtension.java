@@ -86,6 +86,9 @@ public final class ClusterExtension {
       ClusterDirectory source, ClusterDirectory target, int portOffset) throws IOException {
     int firstNodeId = target.hasCluster() ? target.listConfigFiles().size() : 0;
     List<NodeConfig> originals = source.readConfigs().stream().skip(firstNodeId).toList();
+    if (!originals.isEmpty()) {
+      new ClusterSecurity(source).checkCanSecureNewNodes();
+    }
     for (NodeConfig original : originals) {
       int nodeId = original.nodeId();
       Settings settings =
@@ -130,6 +133,7 @@ public final class ClusterExtension {
       List<Integer> groupIds,
       UpgradeCheck upgrade)
       throws IOException {
+    new ClusterSecurity(directory).checkCanSecureNewNodes();
     int firstNodeId = existing.size();
     int endNodeId = firstNodeId + groupIds.size();
     List<NodeConfig> configs = new ArrayList<>(existing);

@@ -3,6 +3,7 @@ package io.pomelo.server.layout;
 import io.pomelo.client.Credentials;
 import io.pomelo.server.admin.NodeConnector;
 import io.pomelo.server.config.ConfigurationException;
+import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterSecurity {
   /** A node's security-directory, relative to its configuration file. */
   public static final String NODE_SUBDIRECTORY = "security";
+
+  /** Node ids are unique only within a region. */
+  public record ChangedNode(int nodeId, Path securityDirectory) {}
 
   private final ClusterDirectory directory;
   private final ClusterKeys keys;
@@ -47,9 +51,25 @@ public final class ClusterSecurity {
     }
   }
 
+  /**
+   * Throws unless new nodes can get the authority and the admin secret that the others have. A
+   * directory without the authority's files is unsecured, or its operator issues the certificates.
+   */
+  public void checkCanSecureNewNodes() throws IOException {
+    if (!keys.hasAuthority() && keys.hasAuthorityCertificate()) {
+      throw new ConfigurationException(
+          keys.getAuthorityDirectory()
+              + " has no key for the new nodes' certificates; put ca.key back, or delete that directory if you use your own authority");
+    }
+    if (keys.hasAuthority() && Files.notExists(getAdminFile()) && hasNodeKeyInEitherRegion()) {
+      throw new ConfigurationException(
+          getAdminFile()
+              + " is missing, and new nodes need its secret; put it back, or run 'pomelo cluster secure --rotate-admin'");
+    }
+  }
+
   private boolean hasNodeKeyInEitherRegion() throws IOException {
-    ClusterDirectory first = directory.getFirstRegion();
-    for (ClusterDirectory region : List.of(first, first.getSecondRegion())) {
+    for (ClusterDirectory region : directory.listRegions()) {
       if (region.hasCluster() && findNodeWithKey(region.readConfigs()).isPresent()) {
         return true;
       }
@@ -57,21 +77,40 @@ public final class ClusterSecurity {
     return false;
   }
 
-  /**
-   * Creates or renews whatever the nodes need, and returns the ids of those whose files changed.
-   */
-  public List<Integer> secureNodes(boolean rotateAdminSecret) throws IOException {
+  /** Creates or renews whatever the nodes of both regions need, and returns those that changed. */
+  public List<ChangedNode> secureNodes(boolean rotateAdminSecret) throws IOException {
+    return secureRegions(directory.listRegions(), rotateAdminSecret);
+  }
+
+  /** Like {@link #secureNodes}, for a new region. The other's files stay as its hosts have them. */
+  public void secureNewRegion() throws IOException {
+    secureRegions(List.of(directory), /* rotateAdminSecret= */ false);
+  }
+
+  private List<ChangedNode> secureRegions(List<ClusterDirectory> regions, boolean rotateAdminSecret)
+      throws IOException {
     checkAuthorityUsable();
-    List<NodeConfig> configs = directory.readConfigs();
-    List<NodeConfig> members =
-        configs.stream().filter(config -> !directory.isRemoved(config.nodeId())).toList();
     // A host that is refused must not leave the cluster partly secured.
-    members.forEach(config -> ClusterKeys.toCertificateName(config.clientAddress().host()));
-    keys.createKeys(rotateAdminSecret);
-    if (directory.getSecondRegion().hasCluster()) {
-      new ClusterSecurity(directory.getSecondRegion()).secureNodes(/* rotateAdminSecret= */ false);
+    for (ClusterDirectory region : regions) {
+      region.listRegionAddresses().forEach(node -> ClusterKeys.toCertificateName(node.host()));
     }
-    return updateNodes(members);
+    keys.createKeys(rotateAdminSecret);
+    List<ChangedNode> changedNodes = new ArrayList<>();
+    for (ClusterDirectory region : regions) {
+      changedNodes.addAll(new ClusterSecurity(region).updateNodes(region.readCurrentConfigs()));
+    }
+    return changedNodes;
+  }
+
+  /** Returns the client addresses of the nodes whose files {@link #secureNodes} does not change. */
+  public List<HostPort> listRemovedNodes() throws IOException {
+    List<HostPort> addresses = new ArrayList<>();
+    for (ClusterDirectory region : directory.listRegions()) {
+      region.readConfigs().stream()
+          .filter(config -> region.isRemoved(config.nodeId()))
+          .forEach(config -> addresses.add(config.clientAddress()));
+    }
+    return addresses;
   }
 
   /**
@@ -97,8 +136,8 @@ public final class ClusterSecurity {
         : NodeConnector.forCredentials(admin);
   }
 
-  private List<Integer> updateNodes(List<NodeConfig> configs) throws IOException {
-    List<Integer> changedNodeIds = new ArrayList<>();
+  private List<ChangedNode> updateNodes(List<NodeConfig> configs) throws IOException {
+    List<ChangedNode> changedNodes = new ArrayList<>();
     for (NodeConfig config : configs) {
       int nodeId = config.nodeId();
       boolean isChanged =
@@ -112,11 +151,11 @@ public final class ClusterSecurity {
         isChanged = true;
       }
       if (isChanged) {
-        changedNodeIds.add(nodeId);
+        changedNodes.add(new ChangedNode(nodeId, getSecurityDirectory(nodeId)));
       }
     }
     directory.updateProxyFile();
-    return changedNodeIds;
+    return changedNodes;
   }
 
   private static Optional<Path> findNodeWithKey(List<NodeConfig> configs) {

@@ -30,8 +30,11 @@ public record ClusterKeys(Path clusterDirectory) {
 
   /** Returns whether a file names an authority, whose key may be kept elsewhere. */
   public boolean hasTrustedCertificate() {
-    return Files.exists(getAdminFile())
-        || Files.exists(getAuthorityDirectory().resolve(SecurityFiles.AUTHORITY_FILE));
+    return Files.exists(getAdminFile()) || hasAuthorityCertificate();
+  }
+
+  public boolean hasAuthorityCertificate() {
+    return Files.exists(getAuthorityDirectory().resolve(SecurityFiles.AUTHORITY_FILE));
   }
 
   /** Creates the authority and the admin secret if they are missing, and writes the admin file. */

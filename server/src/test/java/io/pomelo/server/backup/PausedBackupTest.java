@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.region.RegionPlan;
 import io.pomelo.server.admin.InProcessCluster;
 import io.pomelo.server.backup.BackupManifest.Extent;
 import io.pomelo.server.backup.BackupManifest.GroupCopy;
@@ -103,8 +104,8 @@ class PausedBackupTest {
       directory.writeManifest(
           number,
           new BackupManifest(
-              0, BackupManifest.encodeBase64(plan), List.of(copy), false, null, null, null));
-      directory.pruneBackups(1, plan);
+              0, BackupManifest.encodeBase64(plan), List.of(copy), false, null, null, null, null));
+      directory.pruneBackups(1, new BackupOrigin(plan.topology(), RegionPlan.NONE));
     }
   }
 

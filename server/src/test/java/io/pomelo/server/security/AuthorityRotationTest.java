@@ -42,7 +42,9 @@ class AuthorityRotationTest {
         for (RotationStep step : RotationStep.values()) {
           keys.rotateAuthority(step);
           keys.rotateAuthority(step);
-          assertThat(cluster.security.secureNodes(false)).containsExactly(0, 1, 2);
+          assertThat(cluster.security.secureNodes(false))
+              .map(node -> node.nodeId())
+              .containsExactly(0, 1, 2);
           keys.updateCredentialsFile(file);
           assertThat(Credentials.readFile(file).getAuthorities())
               .hasSize(step == RotationStep.RETIRE ? 1 : 2);
