@@ -7,4 +7,4 @@
 - **Tests:** `MoveSizeLimitTest`. It also checks that a moved backlog is still trimmed to its exact quota, and that the largest messages survive three moves.
 - **Options that lost:** Subtracting the origin only in imported parts misses the timers and half messages, which enter the queue's own index. A flag in the entry's size would change the index, the schedule and the held messages, and data of release 0.4.0 would lack it.
 - **Cost:** A merged queue has a prefix too, whose records may lack an origin. Until they expire, its limits count each of them 51 bytes too low.
-- **Unchanged:** The limits apply in each group, so the parts of a topic that a removal brings together can exceed them.
+- **Related:** [The parts of a topic that a move brings together](move-joins-parts-above-size-limit.md).

@@ -211,7 +211,12 @@ final class MoveCluster implements AutoCloseable {
   /** Like the other overload, but for the last {@code lagCount} messages of each queue. */
   void acknowledgeMessages(String name, int lagCount) {
     TopicMetadata topic = getPublishedTopic(name);
-    BrokerFixture group = groups.get(topic.listQueues().getFirst().groupId());
+    acknowledgeMessages(topic, topic.listQueues().getFirst().groupId(), lagCount);
+  }
+
+  /** Like the other overloads, for the topic's queues in group {@code groupId}. */
+  void acknowledgeMessages(TopicMetadata topic, int groupId, int lagCount) {
+    BrokerFixture group = groups.get(groupId);
     TestMember member = TestMember.joinGroup(group, "billing", 1, topic);
     for (int queueId : member.getQueueIds()) {
       long endOffset = group.getBroker().getQueues().getIndexStore().getEndOffset(queueId);

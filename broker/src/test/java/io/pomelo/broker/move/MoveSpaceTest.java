@@ -165,6 +165,21 @@ class MoveSpaceTest {
     assertThat(sendMessage(AUDIT, MessageRecord.NOT_DELAYED)).isEqualTo(ErrorCode.NONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void earlyExpiryOfAnotherTopicKeepsHistoryThatIsNotCopiedYet(int laterPercent) {
+    createTopic(AUDIT, 1);
+    giveUpHistory(10);
+    sendHistory(ORDERS, laterPercent);
+
+    sendHistory(AUDIT, 120);
+
+    assertThat(cluster.readDeliveries(cluster.getPublishedTopic(AUDIT)).size()).isLessThan(800);
+    cluster.isRequestLost = _ -> false;
+    cluster.runForMs(15_000);
+    assertThat(cluster.readBodies().size()).isEqualTo(100 + 10 * laterPercent);
+  }
+
   @Test
   void movedHistoryThatIsOlderThanTheMinRetentionRefusesNoSend() {
     sendHistory(ORDERS, 60);

@@ -76,6 +76,11 @@ public record QueueLayout(
     return null;
   }
 
+  /** Returns the position of the command that ended the queue's last move, or 0. */
+  public long getActivationPosition() {
+    return prefix == null ? 0 : prefix.getEndPosition();
+  }
+
   /** Returns whether the record at {@code position} may be in the prefix without being imported. */
   public boolean mayHaveInPrefix(long position) {
     return prefix != null && position < prefix.getEndPosition();

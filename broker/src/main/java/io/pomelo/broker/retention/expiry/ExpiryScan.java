@@ -44,14 +44,20 @@ final class ExpiryScan {
    *
    * @param all below these, messages exceed a size limit of their topic
    * @param acknowledged below these, acknowledged messages make space during an outage
+   * @param byQueueId like {@code all}, for queues that have a limit separately since a move
    */
-  record SizeCutoffs(Long2LongHashMap all, Long2LongHashMap acknowledged) {
+  record SizeCutoffs(
+      Long2LongHashMap all, Long2LongHashMap acknowledged, Long2LongHashMap byQueueId) {
     SizeCutoffs() {
-      this(new Long2LongHashMap(0), new Long2LongHashMap(0));
+      this(new Long2LongHashMap(0), new Long2LongHashMap(0), new Long2LongHashMap(0));
     }
 
     boolean isEmpty() {
-      return all.isEmpty() && acknowledged.isEmpty();
+      return all.isEmpty() && acknowledged.isEmpty() && byQueueId.isEmpty();
+    }
+
+    long getLimitCutoff(int queueId, int topicId) {
+      return Math.max(all.get(topicId), byQueueId.get(queueId));
     }
   }
 
@@ -166,7 +172,9 @@ final class ExpiryScan {
     // A message that waited for a predecessor's transaction must not expire before that one.
     if (consumers.getHoldMonitor().getReleaseAgeMs(topic, queueId) <= topic.config().retentionMs()
         || awaitsPredecessorExpiry(queueId, topic)) {
-      cutoff = Math.max(getSizeCutoff(topic), reclaimCutoffs.getCutoff(queueId, topic.topicId()));
+      cutoff =
+          Math.max(
+              getSizeCutoff(queueId, topic), reclaimCutoffs.getCutoff(queueId, topic.topicId()));
     }
     int row = QueueIds.getRow(queueId);
     if (cutoff <= acknowledgedPositions[row]) {
@@ -264,12 +272,14 @@ final class ExpiryScan {
   }
 
   private long getTopicCutoff(int queueId, TopicMetadata topic) {
-    return Math.max(ages.getRetentionCutoff(queueId, topic.config()), getSizeCutoff(topic));
+    return Math.max(
+        ages.getRetentionCutoff(queueId, topic.config()), getSizeCutoff(queueId, topic));
   }
 
-  private long getSizeCutoff(TopicMetadata topic) {
+  private long getSizeCutoff(int queueId, TopicMetadata topic) {
     return Math.max(
-        sizeCutoffs.all().get(topic.topicId()), sizeCutoffs.acknowledged().get(topic.topicId()));
+        sizeCutoffs.getLimitCutoff(queueId, topic.topicId()),
+        sizeCutoffs.acknowledged().get(topic.topicId()));
   }
 
   /** Returns the cutoff for messages that no subscription, or not every one, has acknowledged. */
@@ -281,6 +291,8 @@ final class ExpiryScan {
     long releaseAgeMs = consumers.getHoldMonitor().getReleaseAgeMs(topic, queueId);
     return Math.max(
         releaseAgeMs > retentionMs ? ages.getRetentionCutoff(queueId, topic.config()) : 0,
-        releaseAgeMs > QuotaPolicy.RELEASE_GRACE_MS ? sizeCutoffs.all().get(topic.topicId()) : 0);
+        releaseAgeMs > QuotaPolicy.RELEASE_GRACE_MS
+            ? sizeCutoffs.getLimitCutoff(queueId, topic.topicId())
+            : 0);
   }
 }

@@ -58,6 +58,7 @@ final class RetentionProposer {
   private final TopicSizeScan.Meters meters;
   private final ReplayAllowances replays = new ReplayAllowances();
   private final DropAllowances drops = new DropAllowances();
+  private final MovedMessageLimits movedLimits;
   private final ReclaimPlanner reclaimPlanner;
   private final PendingSizeMeter pendingSizes;
   private final MoveSizeMeter moveSizes;
@@ -122,6 +123,7 @@ final class RetentionProposer {
     this.quotas = quotas;
     this.pendingSizes = pendingSizes;
     moveSizes = new MoveSizeMeter(context, queues.getMoves());
+    movedLimits = new MovedMessageLimits(context, queues);
     meters = new TopicSizeScan.Meters(queues);
     for (TopicMetadata topic : queues.getMetadata().listTopics()) {
       if (!quotas.refusesAllSends(topic.topicId())) {
@@ -268,6 +270,7 @@ final class RetentionProposer {
             pendingSizes.hasResult() ? List.of() : quotas.listPendingViolations()),
         replays,
         drops,
+        movedLimits,
         archive);
   }
 
@@ -335,10 +338,11 @@ final class RetentionProposer {
     if (nowMs != Long.MIN_VALUE) {
       ReclaimCutoffs reclaimCutoffs = takeReclaimCutoffs();
       archive.visitSizeCutoffs(
-          (topicId, position) ->
-              sizeCutoffs
-                  .all()
-                  .put((long) topicId, Math.max(position, sizeCutoffs.all().get((long) topicId))));
+          (topicId, position) -> {
+            if (movedLimits.isArchiveCutoffValid(topicId, position)) {
+              SizeLimitPass.raiseCutoff(sizeCutoffs.all(), topicId, position);
+            }
+          });
       // policyVersion precedes the size scan, during which a topic may have been created.
       if (acknowledgedPolicyVersion != policyVersion
           || acknowledgedPositions.length != queues.getRowLimit()) {

@@ -4,6 +4,7 @@ import io.pomelo.broker.archive.ArchiveService;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.measurement.CutoffSearch;
+import io.pomelo.broker.retention.measurement.MessageSizes;
 import io.pomelo.broker.retention.measurement.TopicSizeScan;
 import io.pomelo.broker.retention.measurement.TopicSizes;
 import io.pomelo.broker.retention.measurement.WalkQueue;
@@ -14,6 +15,7 @@ import io.pomelo.broker.retention.policy.ReplayAllowances;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ final class SizeLimitPass {
   private final QuotaPolicy.GroupSizes group;
   private final ReplayAllowances replays;
   private final DropAllowances drops;
+  private final MovedMessageLimits movedLimits;
   private final ArchiveService archive;
 
   /**
@@ -47,6 +50,7 @@ final class SizeLimitPass {
       QuotaPolicy.GroupSizes group,
       ReplayAllowances replays,
       DropAllowances drops,
+      MovedMessageLimits movedLimits,
       ArchiveService archive) {
     this.archive = archive;
     uploadedBytesByTopicId = archive.getTotalBytesByTopicId();
@@ -56,6 +60,8 @@ final class SizeLimitPass {
     this.group = group;
     this.replays = replays;
     this.drops = drops;
+    this.movedLimits = movedLimits;
+    movedLimits.removeTopics(this::isDeleted);
     replays.removeTopics(this::isDeleted);
     drops.removeTopics(this::isDeleted);
   }
@@ -68,8 +74,10 @@ final class SizeLimitPass {
         topics.forEach(this::limitArchivedSize);
         topics = topics.stream().map(TopicSizes::withoutAutomaticLimits).toList();
       }
+      drops.setHasMovedBacklog(
+          topics.stream().map(TopicSizes::backlog).anyMatch(movedLimits::hasMovedMessages));
       decision = QuotaPolicy.decideQuotas(group, topics, replays, drops);
-      decision.trims().forEach(this::addSearch);
+      decision.trims().forEach(this::addSearches);
     }
     return decision != null && searches.advanceWalks(context::requestPoll) ? decision : null;
   }
@@ -83,6 +91,7 @@ final class SizeLimitPass {
     if (topic == null || sizes.retained() == null || !topic.config().equals(sizes.config())) {
       return;
     }
+    movedLimits.recordImportEnd(topic);
     long excessBytes =
         uploadedBytesByTopicId.getOrDefault(topic.topicId(), 0L)
             + sizes.retained().recordBytes()
@@ -96,18 +105,34 @@ final class SizeLimitPass {
     return queues.findTopicById(topicId) == null;
   }
 
-  private void addSearch(QuotaDecision.Trim trim) {
-    Long2LongHashMap cutoffsByTopicId =
-        trim.isAcknowledgedOnly() ? cutoffs.acknowledged() : cutoffs.all();
-    searches.addWalk(
-        new CutoffSearch(
-            queues.getIndexStore(),
-            trim.messages(),
-            trim.limitBytes(),
-            cutoff -> {
-              if (cutoff > cutoffsByTopicId.get(trim.topicId())) {
-                cutoffsByTopicId.put(trim.topicId(), cutoff);
-              }
-            }));
+  private void addSearches(QuotaDecision.Trim trim) {
+    if (!MovedMessageLimits.isLimitSeparate(trim)) {
+      Long2LongHashMap cutoffsByTopicId =
+          trim.isAcknowledgedOnly() ? cutoffs.acknowledged() : cutoffs.all();
+      addSearch(
+          trim.messages(),
+          trim.limitBytes(),
+          cutoff -> raiseCutoff(cutoffsByTopicId, trim.topicId(), cutoff));
+      return;
+    }
+    for (MessageSizes messages : movedLimits.splitTrim(trim)) {
+      addSearch(
+          messages,
+          trim.limitBytes(),
+          cutoff ->
+              messages
+                  .parts()
+                  .forEach(part -> raiseCutoff(cutoffs.byQueueId(), part.queueId(), cutoff)));
+    }
+  }
+
+  private void addSearch(MessageSizes messages, long limitBytes, LongConsumer onFound) {
+    searches.addWalk(new CutoffSearch(queues.getIndexStore(), messages, limitBytes, onFound));
+  }
+
+  static void raiseCutoff(Long2LongHashMap cutoffsById, int id, long cutoff) {
+    if (cutoff > cutoffsById.get(id)) {
+      cutoffsById.put(id, cutoff);
+    }
   }
 }

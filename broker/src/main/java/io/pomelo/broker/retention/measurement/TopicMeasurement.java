@@ -19,6 +19,7 @@ final class TopicMeasurement implements IndexWalk {
   private final int[] queueIds;
   private final List<MessageSizes.QueuePart> parts = new ArrayList<>();
   private int queueIndex;
+  private @Nullable TopicMeasurement sinceMove;
   private @Nullable IOException failure;
   private long totalBytes;
   private long overheadBytes;
@@ -45,6 +46,15 @@ final class TopicMeasurement implements IndexWalk {
     return topic.listRanges(groupId).stream()
         .flatMapToInt(range -> IntStream.range(range.firstQueueId(), range.getEndQueueId()))
         .toArray();
+  }
+
+  /** Returns a further walk, which measures {@link MessageSizes#bytesSinceMove}. */
+  IndexWalk measureSinceMove(
+      TopicMetadata topic, int groupId, QueueMeter sinceMoveMeter, long movePosition) {
+    sinceMove =
+        new TopicMeasurement(
+            topic, groupId, sinceMoveMeter, minOffsets, _ -> movePosition, oldPosition);
+    return sinceMove;
   }
 
   @Override
@@ -93,6 +103,7 @@ final class TopicMeasurement implements IndexWalk {
     long journalBytes = Math.min(messageCount * EntryBatch.ENTRY_BYTES, maxJournalBytes);
     return new MessageSizes(
         totalBytes,
+        sinceMove == null ? totalBytes : sinceMove.totalBytes,
         totalBytes + indexBytes + journalBytes,
         overheadBytes,
         publishedBytes,

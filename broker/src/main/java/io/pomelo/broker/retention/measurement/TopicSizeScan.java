@@ -4,12 +4,15 @@ import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.consumer.state.SubscriptionSummary;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.queue.QueueLimits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongBiFunction;
@@ -25,9 +28,16 @@ public final class TopicSizeScan {
 
   /** The meters of one term of leadership. */
   public record Meters(
-      QueueMeter backlog, QueueMeter retained, QueueMeter reserved, QueueMeter guaranteed) {
+      QueueMeter backlog,
+      QueueMeter retained,
+      QueueMeter reserved,
+      QueueMeter guaranteed,
+      QueueMeter backlogSinceMove,
+      QueueMeter retainedSinceMove) {
     public Meters(QueueTable queues) {
       this(
+          new QueueMeter(queues),
+          new QueueMeter(queues),
           new QueueMeter(queues),
           new QueueMeter(queues),
           new QueueMeter(queues),
@@ -65,6 +75,8 @@ public final class TopicSizeScan {
     meters.retained().removeDeletedQueues();
     meters.reserved().removeDeletedQueues();
     meters.guaranteed().removeDeletedQueues();
+    meters.backlogSinceMove().removeDeletedQueues();
+    meters.retainedSinceMove().removeDeletedQueues();
     for (TopicMetadata topic : queues.getMetadata().listTopics()) {
       long unconfirmedMs = consumers.getHorizon().getUnconfirmedMs(topic);
       long reservedPosition =
@@ -86,7 +98,47 @@ public final class TopicSizeScan {
                       _ -> 0,
                       queueId -> minRetentionPositions.applyAsLong(queueId, topic.config()))
                   : null));
+      addMeasurementsSinceMove(topics.getLast(), meters);
     }
+  }
+
+  /** Only the limits that delete messages need these. */
+  private void addMeasurementsSinceMove(MeasuredTopic measured, Meters meters) {
+    TopicMetadata topic = measured.topic();
+    boolean hasDropQuota =
+        topic.config().backlogPolicy() == BacklogPolicy.DROP
+            && topic.config().backlogQuotaBytes() > 0;
+    long position = hasDropQuota || measured.retained() != null ? findJoinPosition(topic) : 0;
+    if (position > 0 && hasDropQuota) {
+      walks.addWalk(
+          measured
+              .backlog()
+              .measureSinceMove(topic, context.groupId(), meters.backlogSinceMove(), position));
+    }
+    if (position > 0 && measured.retained() != null) {
+      walks.addWalk(
+          measured
+              .retained()
+              .measureSinceMove(topic, context.groupId(), meters.retainedSinceMove(), position));
+    }
+  }
+
+  /**
+   * Returns the position of the topic's last move into this group, or 0 if all its queues arrived
+   * together or all earlier messages have expired.
+   */
+  private long findJoinPosition(TopicMetadata topic) {
+    int[] queueIds = TopicMeasurement.listQueueIds(topic, context.groupId());
+    LongSummaryStatistics activations =
+        Arrays.stream(queueIds)
+            .mapToLong(id -> queues.getIndexStore().getLayout(id).getActivationPosition())
+            .summaryStatistics();
+    return activations.getMin() < activations.getMax()
+            && Arrays.stream(queueIds)
+                .filter(queues::hasRetainedMessages)
+                .anyMatch(id -> queues.getExpiredPosition(id) < activations.getMax())
+        ? activations.getMax()
+        : 0;
   }
 
   /** Does a bounded amount of work, and returns whether the measurement is complete. */

@@ -39,7 +39,7 @@ public record TopicSizes(
         config.backlogQuotaBytes() > 0
             ? backlog
             : new MessageSizes(
-                0, 0, 0, backlog.publishedBytes(), backlog.minOffsetSum(), List.of());
+                0, 0, 0, 0, backlog.publishedBytes(), backlog.minOffsetSum(), List.of());
     return new TopicSizes(
         topicId,
         config,

@@ -7,8 +7,8 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
 /**
- * Keeps other programs' files and pending messages from deleting the backlog of a topic with the
- * drop policy. A backlog above the quota of the disks stays until the topic's own new messages
+ * Keeps other programs' files, moves and pending messages from deleting the backlog of a topic with
+ * the drop policy. A backlog above the quota of the disks stays until the topic's own new messages
  * displace it. The state belongs to one term of leadership.
  */
 public final class DropAllowances {
@@ -25,6 +25,14 @@ public final class DropAllowances {
   private record TopicState(long quotaBytes, long publishedBytes, long maxSurplusBytes) {}
 
   private final Map<Integer, TopicState> statesByTopicId = new TreeMap<>();
+  private boolean hasMovedBacklog;
+
+  /**
+   * While a backlog of the group has moved messages, all backlogs may exceed the budget's quota.
+   */
+  public void setHasMovedBacklog(boolean hasMovedBacklog) {
+    this.hasMovedBacklog = hasMovedBacklog;
+  }
 
   /** Records a topic's measurement, and returns the size above which its messages are dropped. */
   long updateQuota(int topicId, MessageSizes backlog, long diskQuotaBytes, long budgetQuotaBytes) {
@@ -33,7 +41,9 @@ public final class DropAllowances {
         statesByTopicId.getOrDefault(
             topicId, new TopicState(backlogBytes, backlog.publishedBytes(), 0));
     long addedBytes = Math.max(0, backlog.publishedBytes() - previous.publishedBytes());
-    long excessBytes = Math.max(0, backlogBytes - previous.quotaBytes());
+    long excessBytes =
+        Math.clamp(
+            backlogBytes - previous.quotaBytes(), 0, hasMovedBacklog ? addedBytes : Long.MAX_VALUE);
     long unusedBytes =
         Math.min(previous.quotaBytes() - backlogBytes, previous.maxSurplusBytes() - addedBytes);
     long surplusBytes = Math.max(0, unusedBytes - addedBytes / DECAY_DIVISOR);
@@ -42,7 +52,10 @@ public final class DropAllowances {
             + surplusBytes
             - excessBytes
             - Math.min(excessBytes, addedBytes) / DECAY_DIVISOR;
-    long quotaBytes = Math.min(budgetQuotaBytes, Math.max(diskQuotaBytes, allowedBytes));
+    long quotaBytes =
+        Math.max(
+            Math.min(budgetQuotaBytes, diskQuotaBytes),
+            hasMovedBacklog ? allowedBytes : Math.min(budgetQuotaBytes, allowedBytes));
     long maxSurplusBytes = backlogBytes > quotaBytes ? Limits.MAX_BODY_BYTES : surplusBytes;
     statesByTopicId.put(
         topicId, new TopicState(quotaBytes, backlog.publishedBytes(), maxSurplusBytes));

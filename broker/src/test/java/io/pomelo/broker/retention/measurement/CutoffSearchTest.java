@@ -51,7 +51,7 @@ class CutoffSearchTest {
     walks.addWalk(
         new CutoffSearch(
             fixture.getBroker().getQueues().getIndexStore(),
-            new MessageSizes((long) MESSAGE_COUNT * RECORD_BYTES, 0, 0, 0, 0, parts),
+            new MessageSizes((long) MESSAGE_COUNT * RECORD_BYTES, 0, 0, 0, 0, 0, parts),
             (long) (MESSAGE_COUNT - excessCount) * RECORD_BYTES,
             cutoffs::add));
 

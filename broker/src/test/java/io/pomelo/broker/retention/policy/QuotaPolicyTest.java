@@ -77,6 +77,12 @@ class QuotaPolicyTest {
 
   private static MessageSizes createSizes(long byteCount) {
     return new MessageSizes(
-        byteCount, byteCount, 0, 0, 0, List.of(new MessageSizes.QueuePart(0, 0, 0, byteCount)));
+        byteCount,
+        byteCount,
+        byteCount,
+        0,
+        0,
+        0,
+        List.of(new MessageSizes.QueuePart(0, 0, 0, byteCount)));
   }
 }
