@@ -50,7 +50,7 @@ What a promise depends on, the epoch and its voters, is in each group's log and 
 | A leader's or a region's crash at each step | The switchover finishes | `SwitchoverScenarioTest`, `StandbyTest` (each I/O call), `StandbyRandomFaultTest` |
 | A region's loss during a switchover | A failover to either region ends it. A group that had handed over leads again once fenced, so it can be read | `FailoverScenarioTest`, `StandbyTest` |
 | A move | The target asks for the decision only once its standby has the last page, and freezes only while that is under 300 ms behind. So a source that has handed over implies a complete target, in the standby too | `FailoverScenarioTest`, six steps with either group lagging. Without the two rules, the six with a lagging target lose an open transaction |
-| A moved shard's history | The target tells the source what it still needs only once its standby has that state, so the source keeps the history, and cannot be removed, until then. A source that is short of disk space does not wait, by invariant 1: such a group deletes consumed history early anyway | `FailoverScenarioTest#historyOfAMovedShardSurvives...`, which lost all 20 messages before; `QueueHistoryTest#releaseWaitsForTheOwnersStandby...` |
+| A moved shard's history | The target tells the source what it still needs only once its standby has that state, so the source keeps the history, and cannot be removed, until then. A source that is short of disk space [waits only 15 s](bugs/move-full-source-ignores-lagging-standby.md), by invariant 1: such a group deletes consumed history early anyway | `FailoverScenarioTest#historyOfAMovedShardSurvives...`, which lost all 20 messages before; `QueueHistoryTest#releaseWaitsForTheOwnersStandby...` |
 | A split, a reset, a dead-letter move | Log commands, so they continue after a switchover. After a failover, as after a restore | The checked workload; none for a reset |
 | An open transaction, a pending timer | Checked back and cancelled in the other region | `SwitchoverScenarioTest` |
 | The same after a failover | `rejoin` repeats the old region's decisions and cancellations from its log, and lists those that do not hold | `StandbyCommandTest` |

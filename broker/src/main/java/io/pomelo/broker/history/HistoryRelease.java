@@ -24,6 +24,7 @@ import io.pomelo.storage.index.ReadMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,13 +33,22 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Frees the history of the given-up queues. The source's leader asks each owner what it still
  * reads. Once a move is published that only shrinks, so an outdated answer releases too little.
  */
 final class HistoryRelease implements BrokerComponent {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HistoryRelease.class);
   private static final long INTERVAL_MS = 1000;
+
+  /**
+   * A source that is short of space waits this long for an owner's standby. An absent standby must
+   * not fill the primary's disks.
+   */
+  private static final long STANDBY_TIMEOUT_MS = 15_000;
 
   /**
    * A round visits each given-up queue, in both groups. While rounds change nothing, as when
@@ -69,6 +79,10 @@ final class HistoryRelease implements BrokerComponent {
   private final QueueIndexStore indexStore;
   private final BooleanSupplier isShortOfSpace;
   private final Set<Integer> busyGroupIds = new HashSet<>();
+
+  /** By owner, since when the requests have failed, as they do while its standby is behind. */
+  private final Map<Integer, Long> delayStartsMsByGroupId = new HashMap<>();
+
   private long nextRoundMs = Long.MIN_VALUE;
   private long nextIdleRoundMs = Long.MIN_VALUE;
 
@@ -140,10 +154,26 @@ final class HistoryRelease implements BrokerComponent {
             new ListNeededHistoryRequest(
                 context.groupId(),
                 queues.getMetadata().getVersion(),
-                // An absent standby must not fill the primary's disks.
-                /* awaitsStandby= */ !isShortOfSpace.getAsBoolean()),
+                /* awaitsStandby= */ !hasStandbyTimedOut(groupId)),
             HistoryClient.TIMEOUT_MS,
             round);
+  }
+
+  private boolean hasStandbyTimedOut(int groupId) {
+    long nowMs = context.clock().getMonotonicMs();
+    long delayMs = nowMs - delayStartsMsByGroupId.getOrDefault(groupId, nowMs);
+    if (delayMs < STANDBY_TIMEOUT_MS || !isShortOfSpace.getAsBoolean()) {
+      return false;
+    }
+    delayStartsMsByGroupId.remove(groupId);
+    LOGGER.warn(
+        "Group {} is short of disk space, and releases the acknowledged messages that group {} has"
+            + " copied, although that group has not confirmed its standby's copy for {} ms. A failover loses"
+            + " them until the standby has caught up",
+        context.groupId(),
+        groupId,
+        delayMs);
+    return true;
   }
 
   private boolean applyReleases(Command command) {
@@ -169,11 +199,13 @@ final class HistoryRelease implements BrokerComponent {
 
     @Override
     public void onResponse(ByteBuf body) {
+      delayStartsMsByGroupId.remove(groupId);
       planReleases(Wire.readList(body, NeededHistory::decode));
     }
 
     @Override
     public void onFailure(ErrorCode errorCode, ErrorResponse error) {
+      delayStartsMsByGroupId.putIfAbsent(groupId, context.clock().getMonotonicMs());
       busyGroupIds.remove(groupId);
     }
 

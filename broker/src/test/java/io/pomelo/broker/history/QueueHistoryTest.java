@@ -139,6 +139,25 @@ class QueueHistoryTest {
   }
 
   @Test
+  void sourceThatIsShortOfSpaceWaitsForALaggingStandby() {
+    createTopicWithHistory(500);
+    QueueMetadata queue = moveWithoutCopy(getQueue(0), 1);
+    LocalReplicatedLog ownerLog = cluster.getGroup(1).log;
+    ownerLog.setStandbyPosition(ownerLog.getAppliedPosition());
+    cluster.getGroup(0).storage.setUsableDiskBytes(0);
+    setCopyPaused(1, false);
+    cluster.advanceUntil(() -> findRemotePart(queue) == null);
+
+    cluster.advanceMs(10_000);
+
+    assertThat(getQueues(0).getMoves().getGivenUpQueues().listQueues())
+        .singleElement()
+        .satisfies(givenUp -> assertThat(givenUp.releasedOffset()).isZero());
+    ownerLog.setStandbyPosition(ownerLog.getAppliedPosition());
+    awaitRelease();
+  }
+
+  @Test
   void siblingKeepsTheSharedIndexAfterItsRowIsReused() {
     createTopicWithHistory(500);
     cluster.splitQueues(TOPIC, HALF);
