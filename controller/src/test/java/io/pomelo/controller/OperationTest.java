@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.controller.metadata.CatalogStep;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.ErrorResponse;
@@ -112,6 +113,40 @@ class OperationTest {
     assertThat(awaitOutcome(operationId)).isEqualTo(new Outcome(ErrorCode.NONE, "0-4096"));
   }
 
+  /** A freeze that ends without a handover changes no layout. */
+  @Test
+  @ExpectedFailure(bug = "dead-letter-add-hangs-after-failed-freeze", message = "polls until")
+  void additionRepeatsAnAppendThatAFreezeHasRefused() {
+    long operationId = startAddition();
+    answerRequest(
+        FrameType.PRODUCE,
+        new ProduceResponse(
+            0, List.of(new ProduceResponse.Rejection(0, ErrorCode.QUEUE_SEALED, "frozen"))));
+
+    prepareAppend();
+    answerRequest(FrameType.PRODUCE, new ProduceResponse(4096, List.of()));
+    answerRequest(FrameType.RUN_PROGRESS_STEP, Outcome.SUCCESS);
+
+    assertThat(awaitOutcome(operationId)).isEqualTo(new Outcome(ErrorCode.NONE, "0-4096"));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "dead-letter-add-hangs-after-failed-freeze", message = "polls until")
+  void resetRepeatsARefusedStepUnderANewIdWithoutALayoutChange() {
+    long operationId = startReset("stock");
+    SentRequest refused = awaitRequest(FrameType.RUN_PROGRESS_STEP);
+    refused
+        .callback()
+        .onResponse(ControllerFixture.encodeValue(new Outcome(ErrorCode.QUEUE_SEALED, "frozen")));
+
+    SentRequest repetition = awaitRequest(FrameType.RUN_PROGRESS_STEP);
+    repetition.callback().onResponse(ControllerFixture.encodeValue(Outcome.SUCCESS));
+
+    assertThat(ProgressStepRequest.decode(repetition.body()).stepId())
+        .isNotEqualTo(ProgressStepRequest.decode(refused.body()).stepId());
+    assertThat(awaitOutcome(operationId)).isEqualTo(Outcome.SUCCESS);
+  }
+
   /** The permission to resolve one group's dead letters must not acknowledge anything else. */
   @Test
   void resolutionOutsideTheDeadLetterTopicIsRefused() {
@@ -145,13 +180,24 @@ class OperationTest {
             List.of(new Transfer(source, null, copy))));
   }
 
-  /** Returns once the controller has fenced its producer session. */
-  private long startAdditionOnFullDisk(long lastAppliedSequence) {
+  /** Returns before the controller sends the copy. */
+  private long startAddition() {
     fixture.runRound();
     long operationId =
         startMove(
             /* isAddition= */ true,
             new Copy(TopicNames.getDeadLetterTopic("stock"), 1, "", "", Map.of()));
+    answerRead();
+    prepareAppend();
+    return operationId;
+  }
+
+  private void prepareAppend() {
+    answerRequest(FrameType.OPEN_SESSION, new OpenSessionResponse(SESSION_ID, 0, 0));
+    answerRead();
+  }
+
+  private void answerRead() {
     ByteBuf record = Unpooled.buffer();
     new RecordContent("", "", Map.of(), new byte[1]).writeRecord(record, 0, 0, 0, 0);
     Page<FoundMessage> page =
@@ -166,8 +212,11 @@ class OperationTest {
                     ByteBufUtil.getBytes(record))),
             null);
     answerRequest(FrameType.FIND_MESSAGES, page);
-    answerRequest(FrameType.OPEN_SESSION, new OpenSessionResponse(SESSION_ID, 0, 0));
-    answerRequest(FrameType.FIND_MESSAGES, page);
+  }
+
+  /** Returns once the controller has fenced its producer session. */
+  private long startAdditionOnFullDisk(long lastAppliedSequence) {
+    long operationId = startAddition();
     awaitRequest(FrameType.PRODUCE)
         .callback()
         .onFailure(
@@ -214,9 +263,12 @@ class OperationTest {
       assertThat(pollCount).as("polls until the condition holds").isLessThan(100);
       fixture.clock.advanceMs(100);
       fixture.controller.sendRequests(
-          (_, type, body, callback) ->
+          (_, type, body, callback) -> {
+            if (type != FrameType.CLOSE_SESSION) {
               sentRequests.add(
-                  new SentRequest(type, ControllerFixture.encodeValue(body), callback)));
+                  new SentRequest(type, ControllerFixture.encodeValue(body), callback));
+            }
+          });
       fixture.log.applyCommands(fixture.controller);
     }
   }

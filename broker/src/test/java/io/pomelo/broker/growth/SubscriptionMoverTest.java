@@ -8,6 +8,7 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.broker.consumer.state.Member;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.AssignmentId;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
@@ -110,6 +111,36 @@ class SubscriptionMoverTest {
     assertThat(TestMember.joinGroup(target, GROUP, 1, orders).sendJoin().assignedQueues())
         .map(assignment -> assignment.progress().watermark())
         .containsExactly(4L);
+  }
+
+  /** The slow member releases its queue 12 s after each revocation, and the other one at once. */
+  @Test
+  @ExpectedFailure(bug = "slow-old-consumer-delays-other-groups", message = "longest pause")
+  void slowOldClientPausesOtherConsumerGroupsOnlyBriefly() {
+    TestMember slow = TestMember.joinGroup(source, "export", 1, orders);
+    TestMember fast = TestMember.joinGroup(source, GROUP, 2, orders);
+
+    cluster.beginMove("orders", queue, 1);
+    int callMs = 0;
+    int pauseMs = 0;
+    int maxPauseMs = 0;
+    for (int elapsedMs = 0;
+        elapsedMs < 180_000 && source.getBroker().getMetadata().getAppliedMoveIds().isEmpty();
+        elapsedMs += 100) {
+      slow.sendHeartbeat();
+      callMs = slow.getRevokedQueueIds().isEmpty() ? 0 : callMs + 100;
+      if (callMs >= 12_000) {
+        slow.releaseRevokedQueues();
+        callMs = 0;
+      }
+      fast.sendHeartbeat();
+      fast.releaseRevokedQueues();
+      pauseMs = fast.getQueueIds().isEmpty() ? pauseMs + 100 : 0;
+      maxPauseMs = Math.max(maxPauseMs, pauseMs);
+      cluster.advanceMs(100);
+    }
+
+    assertThat(maxPauseMs).as("longest pause").isBetween(1, 3000);
   }
 
   @Test

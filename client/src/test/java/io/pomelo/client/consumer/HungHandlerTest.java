@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.pomelo.client.Consumer;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.LeasedKeys;
+import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.inspection.BlockingMessage;
 import java.time.Duration;
@@ -54,6 +56,30 @@ class HungHandlerTest {
     assertThat(fixture.listHandledBodies()).containsExactly("a1", "b1", "b2", "a-hung", "a2");
     assertThat(brokers.getLeasedKeys(0)).isEqualTo(LeasedKeys.NONE);
     assertThat(brokers.getProgress(0)).isEqualTo(new QueueProgress(5, List.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3000})
+  @ExpectedFailure(bug = "unfinalized-cluster-stalls-queue-behind-hung-call", message = "b1")
+  void revokedQueueServesOtherKeysWithoutKeyLeases(int revocationDelayMs) {
+    brokers.disableKeyLeases();
+    fixture.advanceMs(1000);
+
+    runDuringHungCall(
+        () -> {
+          fixture.advanceMs(revocationDelayMs);
+          brokers.revokeQueue(0);
+          fixture.advanceMs(600);
+          fixture.appendMessages("b1", "a2", "b2");
+          fixture.advanceMs(1500);
+          assertThat(fixture.listHandledBodies()).containsExactly("a1", "b1", "b2");
+          assertThat(brokers.isGranted(0)).isTrue();
+        });
+
+    assertThat(fixture.listHandledBodies()).containsExactly("a1", "b1", "b2", "a-hung");
+    assertThat(brokers.isGranted(0)).isFalse();
+    assertThat(brokers.getProgress(0))
+        .isEqualTo(new QueueProgress(3, List.of(new OffsetRange(4, 5))));
   }
 
   @Test

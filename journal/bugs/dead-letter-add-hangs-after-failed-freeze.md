@@ -1,0 +1,6 @@
+# A `dead-letter add` that meets a failed freeze never ends
+
+- **Found by:** An independent model that tested growth.
+- **Symptom:** After a freeze had ended without a handover, and the move was cancelled, the operation waited for "the end of a move" forever. Resets of its consumer group waited behind it.
+- **Cause:** After `QUEUE_SEALED`, an operation waited for another layout of the topic. Neither a thaw nor a cancellation creates one.
+- **Test:** `OperationTest#additionRepeatsAnAppendThatAFreezeHasRefused` and `#resetRepeatsARefusedStepUnderANewIdWithoutALayoutChange`.
