@@ -9,7 +9,6 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.controller.metadata.CatalogStep;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.ErrorResponse;
@@ -115,7 +114,6 @@ class OperationTest {
 
   /** A freeze that ends without a handover changes no layout. */
   @Test
-  @ExpectedFailure(bug = "dead-letter-add-hangs-after-failed-freeze", message = "polls until")
   void additionRepeatsAnAppendThatAFreezeHasRefused() {
     long operationId = startAddition();
     answerRequest(
@@ -131,7 +129,6 @@ class OperationTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "dead-letter-add-hangs-after-failed-freeze", message = "polls until")
   void resetRepeatsARefusedStepUnderANewIdWithoutALayoutChange() {
     long operationId = startReset("stock");
     SentRequest refused = awaitRequest(FrameType.RUN_PROGRESS_STEP);

@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
 final class OperationRun {
   private static final Logger LOGGER = LoggerFactory.getLogger(OperationRun.class);
 
+  /** Outlasts a freeze. */
+  private static final long LAYOUT_RETRY_DELAY_MS = 1000;
+
   interface Wait {
     /** Returns the continuation once the wait has ended. */
     @Nullable Runnable poll(NodeRequestSender sender);
@@ -114,13 +117,19 @@ final class OperationRun {
         };
   }
 
-  /** Continues once the topic no longer has the layout that a broker group has refused. */
+  /**
+   * Continues once the topic no longer has the layout that a broker group has refused, or after a
+   * delay, because a freeze that ends without a handover leaves the layout unchanged.
+   */
   void awaitLayoutChange(String topicName, long layoutVersion, Runnable continuation) {
+    long retryMs = clock.getMonotonicMs() + LAYOUT_RETRY_DELAY_MS;
     awaitCondition(
         "the end of a move of topic '" + topicName + "'",
         () -> {
           TopicMetadata topic = getMetadata().findTopic(topicName);
-          return topic == null || topic.layoutVersion() != layoutVersion;
+          return topic == null
+              || topic.layoutVersion() != layoutVersion
+              || clock.getMonotonicMs() >= retryMs;
         },
         continuation);
   }
