@@ -128,6 +128,9 @@ public final class CommandType {
   /** The body is a SharedPage, and the HistorySource of each member. It needs format version 5. */
   public static final int IMPORT_SHARED_HISTORY = 155;
 
+  /** The body lists QueueFences. It needs format version 5. */
+  public static final int END_SPLIT_FENCES = 151;
+
   /** The body is a ResumedHistories, and a MetadataUpdate. It needs format version 5. */
   public static final int RESUME_MOVED_QUEUES = 159;
 

@@ -3,6 +3,7 @@ package io.pomelo.broker.growth;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.broker.consumer.state.DetachedFenceMonitor;
 import io.pomelo.broker.consumer.state.GroupState;
 import io.pomelo.broker.consumer.state.SubscriptionExporter;
 import io.pomelo.broker.consumer.state.SubscriptionImporter;
@@ -14,6 +15,7 @@ import io.pomelo.broker.shard.StateParts;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a shard's subscriptions. Each assignment arrives in the target as a key lease, under which
@@ -38,12 +40,14 @@ public final class SubscriptionMover implements MoveParticipant, BrokerComponent
   private final ConsumerService consumers;
   private final GroupState state;
   private final QueueDrainer drainer;
+  private final DetachedFenceMonitor fences;
 
   public SubscriptionMover(BrokerContext context, ConsumerService consumers) {
     this.context = context;
     this.consumers = consumers;
     state = consumers.getState();
     drainer = new QueueDrainer(context, state);
+    fences = new DetachedFenceMonitor(context, state);
     DEFERRED_TYPES.forEach(context.dispatcher()::deferWhileFrozen);
   }
 
@@ -51,6 +55,7 @@ public final class SubscriptionMover implements MoveParticipant, BrokerComponent
   public void poll() {
     if (context.log().isLeader()) {
       drainer.poll();
+      fences.poll();
     }
   }
 
@@ -61,9 +66,10 @@ public final class SubscriptionMover implements MoveParticipant, BrokerComponent
   }
 
   @Override
-  public boolean prepareFreeze(MovingShard shard) {
+  public @Nullable String prepareFreeze(MovingShard shard) {
     SubscriptionExporter subscriptions = new SubscriptionExporter(state, shard);
-    return !subscriptions.hasUnsettledState() && drainer.drainShard(shard, subscriptions);
+    String obstacle = subscriptions.findUnsettledState();
+    return obstacle != null ? obstacle : drainer.drainShard(shard, subscriptions);
   }
 
   @Override
@@ -88,11 +94,14 @@ public final class SubscriptionMover implements MoveParticipant, BrokerComponent
     if (createImporter(shard, parts).importState(position)) {
       consumers.getSelfAssignments().startLockPeriod(position);
     }
+    fences.onShardMoved();
   }
 
   /** The change of layout that follows removes the queues' state. */
   @Override
   public void discardState(MovingShard shard) {
+    new SubscriptionExporter(state, shard).detachFences();
+    fences.onShardMoved();
     drainer.onHandedOver();
   }
 

@@ -14,9 +14,7 @@ import io.pomelo.protocol.move.MoveDecision;
 import io.pomelo.protocol.move.ReadShardRequest;
 import io.pomelo.protocol.move.ShardPage;
 import io.pomelo.raft.machine.Proposer;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -192,18 +190,11 @@ final class ExportService {
     if (context.getMonotonicMs() < nextFreezeMs) {
       return "the last freeze ended without a handover";
     }
-    List<String> unprepared = new ArrayList<>();
-    context
-        .participants()
-        .forEach(
-            (name, participant) -> {
-              if (!participant.prepareFreeze(move.shard())) {
-                unprepared.add(name);
-              }
-            });
-    return unprepared.isEmpty()
-        ? null
-        : "the shard's " + String.join(" and ", unprepared) + " are not ready for the freeze";
+    return context.participants().values().stream()
+        .map(participant -> participant.prepareFreeze(move.shard()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Throws unless this replica knows the move, and has applied all that the target has copied. */

@@ -1,6 +1,7 @@
 package io.pomelo.broker.shard;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A component whose in-memory state of a shard moves with it. The state is exported while the shard
@@ -22,11 +23,11 @@ public interface MoveParticipant {
   }
 
   /**
-   * Returns, on the source's leader, whether the shard may freeze now. It is called repeatedly once
-   * the copy has caught up, and may propose commands. The freeze may never follow.
+   * Returns, on the source's leader, why the shard may not freeze now, or null. It is called
+   * repeatedly once the copy has caught up, and may propose commands. The freeze may never follow.
    */
-  default boolean prepareFreeze(MovingShard shard) {
-    return true;
+  default @Nullable String prepareFreeze(MovingShard shard) {
+    return null;
   }
 
   /** Returns the state of a frozen shard, on the source's leader. It changes no state. */

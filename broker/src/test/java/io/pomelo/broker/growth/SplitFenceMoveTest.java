@@ -8,7 +8,7 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.InheritedCommit;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
@@ -46,7 +46,7 @@ class SplitFenceMoveTest {
     CHILD_AND_BACK
   }
 
-  @AutoClose private final BrokerCluster cluster = new BrokerCluster(3);
+  @AutoClose private BrokerCluster cluster = new BrokerCluster(3);
 
   @BeforeEach
   void splitLockedQueue() {
@@ -60,7 +60,6 @@ class SplitFenceMoveTest {
 
   @ParameterizedTest
   @EnumSource
-  @ExpectedFailure(bug = "orderly-consumer-blocks-removal", message = "duration of the moves")
   void fenceLastsUntilTheParentIsCommitted(Moves moves) {
     runMoves(moves);
     for (BrokerFixture group : cluster.listGroups()) {
@@ -76,6 +75,82 @@ class SplitFenceMoveTest {
     }
     commitParent(MESSAGE_COUNT);
     cluster.advanceMs(1000);
+
+    assertThat(tryLock(CHILD, OTHER)).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void fenceEndsWhenAnotherHolderTakesTheParent(Moves moves) {
+    runMoves(moves);
+
+    sendRequest(
+        PARENT,
+        FrameType.LOCK_QUEUES,
+        new LockQueuesRequest(GROUP, 0, HOLDER, 0, true, List.of(getQueue(PARENT).queueId())));
+    assertThat(tryLock(PARENT, OTHER)).isTrue();
+    cluster.advanceMs(1000);
+
+    assertThat(tryLock(CHILD, OTHER)).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void fenceEndsWhenTheParentsLockExpires(Moves moves) {
+    runMoves(moves);
+    assertThat(tryLock(PARENT, HOLDER)).isTrue();
+
+    cluster.advanceMs(LockQueuesRequest.LEASE_MS - 100);
+    assertThat(tryLock(CHILD, OTHER)).isFalse();
+    cluster.advanceMs(3000);
+
+    assertThat(tryLock(CHILD, OTHER)).isTrue();
+  }
+
+  @Test
+  void fenceStaysWhileTheParentsOwnerIsUnreachableUntilTheFinalCommit() {
+    runMoves(Moves.CHILD);
+    cluster.setReachable(0, false);
+    cluster.advanceMs(2 * LockQueuesRequest.LEASE_MS);
+    assertThat(tryLock(CHILD, OTHER)).isFalse();
+
+    InheritedCommit commit =
+        new InheritedCommit(
+            getQueue(CHILD).queueId(), 0, MESSAGE_COUNT, true, new CommitSource(HOLDER, 1, 0));
+    sendRequest(
+        CHILD,
+        FrameType.COMMIT_OFFSETS,
+        new CommitOffsetsRequest(GROUP, 0, List.of(), List.of(), List.of(), List.of(commit)));
+
+    assertThat(tryLock(CHILD, OTHER)).isTrue();
+  }
+
+  @Test
+  void splitOfAMovedChildCopiesItsFence() {
+    runMoves(Moves.CHILD);
+    cluster.splitQueues(TOPIC, HashRange.ALL.getPartStart(3, 4));
+    cluster.advanceMs(5000);
+    assertThat(tryLock(CHILD + 1, OTHER)).isFalse();
+
+    commitParent(MESSAGE_COUNT);
+    cluster.advanceMs(1000);
+
+    assertThat(tryLock(CHILD + 1, OTHER)).isTrue();
+  }
+
+  @Test
+  void moveWaitsForTheFenceBelowFormatVersion5() {
+    cluster.close();
+    cluster = new BrokerCluster(2, BrokerFixture.DEFAULT_OPTIONS, FormatVersion.V4);
+    splitLockedQueue();
+
+    long moveId = cluster.beginMove(TOPIC, getQueue(CHILD), 1);
+    cluster.advanceMs(10_000);
+    assertThat(cluster.getGroup(0).getBroker().getMetadata().getAppliedMoveIds()).isEmpty();
+    assertThat(cluster.getGroup(1).getBroker().listMoveReports().getFirst().waitCause())
+        .contains("consumer group 'stock' of topic 'orders' has an orderly consumer");
+    commitParent(MESSAGE_COUNT);
+    cluster.finishMove(moveId);
 
     assertThat(tryLock(CHILD, OTHER)).isTrue();
   }

@@ -8,7 +8,6 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.broker.consumer.state.Member;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.AssignmentId;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
@@ -115,7 +114,6 @@ class SubscriptionMoverTest {
 
   /** The slow member releases its queue 12 s after each revocation, and the other one at once. */
   @Test
-  @ExpectedFailure(bug = "slow-old-consumer-delays-other-groups", message = "longest pause")
   void slowOldClientPausesOtherConsumerGroupsOnlyBriefly() {
     TestMember slow = TestMember.joinGroup(source, "export", 1, orders);
     TestMember fast = TestMember.joinGroup(source, GROUP, 2, orders);
@@ -141,6 +139,8 @@ class SubscriptionMoverTest {
     }
 
     assertThat(maxPauseMs).as("longest pause").isBetween(1, 3000);
+    assertThat(target.getBroker().listMoveReports().getFirst().waitCause())
+        .contains("release 0.3 client in consumer group 'export' of topic 'orders'");
   }
 
   @Test

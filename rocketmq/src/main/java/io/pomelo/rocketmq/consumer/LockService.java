@@ -15,6 +15,7 @@ import io.pomelo.protocol.consumer.LockQueuesRequest.Successor;
 import io.pomelo.protocol.consumer.LockQueuesResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
@@ -286,8 +287,16 @@ final class LockService {
               if (!released.isEmpty()) {
                 sessions.requestRebalance(change.group());
               }
+              // The owner of a moved child learns of the release later.
+              if (released.stream().anyMatch(queue -> hasMovedQueue(queue.topic()))) {
+                scheduleRebalance(change.group());
+              }
               return released.size();
             });
+  }
+
+  private static boolean hasMovedQueue(TopicMetadata topic) {
+    return topic.queueRanges().stream().anyMatch(range -> range.groupId() != range.homeGroupId());
   }
 
   /** Omits unknown queues, so that a deleted topic does not end the client's other locks. */

@@ -149,6 +149,7 @@ public final class RequestAuthorizer {
           CANCEL_OWNED_TIMERS,
           DECIDE_OWNED_TRANSACTIONS,
           RELAY_CHECKS,
+          CHECK_SPLIT_FENCES,
           REPORT_OWNED_ATTEMPTS ->
           this::denyRequest;
       case AUTHENTICATE, CHECK_TRANSACTIONS, ASSIGNMENT_CHANGED, DELIVER, STREAM_CLOSED ->

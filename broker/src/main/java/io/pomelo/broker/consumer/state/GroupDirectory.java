@@ -138,24 +138,26 @@ public final class GroupDirectory {
     expiredLockPosition = position;
   }
 
-  /**
-   * Returns the queue's fence, unless its holder has lost the parent or committed its whole buffer.
-   */
+  /** Returns the queue's fence, unless this group knows that it has ended. */
   public SelfAssignment.@Nullable SplitFence findFence(Subscription subscription, int queueId) {
     SelfAssignment.SplitFence fence =
         subscription.getSelfAssignment().getFencesByQueueId().get(queueId);
-    if (fence == null
-        || !subscription.getQueues().equals(findTopicOfQueue(fence.parentQueueId()))) {
-      return null;
+    return fence != null && (fence.isDetached() || isFenceNeeded(subscription, fence))
+        ? fence
+        : null;
+  }
+
+  /** Returns false if the holder has lost the parent, or committed its whole buffer. */
+  boolean isFenceNeeded(Subscription subscription, SelfAssignment.SplitFence fence) {
+    if (!subscription.getQueues().equals(findTopicOfQueue(fence.parentQueueId()))) {
+      return false;
     }
     SelfAssignment.QueueLock lock =
         subscription.getSelfAssignment().findLock(fence.parentQueueId(), expiredLockPosition);
     return lock != null
-            && lock.holderId() == fence.holderId()
-            && subscription.getProgress().getWatermark(getSlot(fence.parentQueueId()))
-                < fence.endOffset()
-        ? fence
-        : null;
+        && lock.holderId() == fence.holderId()
+        && subscription.getProgress().getWatermark(getSlot(fence.parentQueueId()))
+            < fence.endOffset();
   }
 
   int getSubscriptionCount() {

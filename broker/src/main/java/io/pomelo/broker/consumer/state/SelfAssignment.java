@@ -21,10 +21,34 @@ public final class SelfAssignment implements Encodable {
   /**
    * Keeps a queue that a split has opened from being locked, while the holder of its parent's lock
    * may have buffered messages of its keys. Those lie below {@code endOffset}.
+   *
+   * @param parentQueueId the complement of the parent's index in its topic, once the fence {@link
+   *     #isDetached}
    */
   public record SplitFence(int parentQueueId, long holderId, long endOffset) implements Encodable {
     static SplitFence decode(ByteBuf source) {
       return new SplitFence(source.readInt(), source.readLong(), source.readLong());
+    }
+
+    /**
+     * Returns whether the queue or its parent has moved. Only the parent's owner then knows when
+     * the fence ends. Needs format version 5.
+     */
+    boolean isDetached() {
+      return parentQueueId < 0;
+    }
+
+    /** Returns the {@code QueueMetadata.index} of a detached fence's parent. */
+    int getParentIndex() {
+      return ~parentQueueId;
+    }
+
+    SplitFence withParentIndex(int parentIndex) {
+      return withParentId(~parentIndex);
+    }
+
+    SplitFence withParentId(int queueId) {
+      return new SplitFence(queueId, holderId, endOffset);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.pomelo.broker.consumer.state.MovedSubscription.MovedQueue;
 import io.pomelo.broker.consumer.state.SelfAssignment.QueueLock;
 import io.pomelo.broker.shard.MovingShard;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.consumer.StartPosition;
@@ -27,15 +28,19 @@ public final class SubscriptionImporter {
   private final boolean isUnsettled;
   private final long sourceClockLagMs;
   private final List<MovedSubscription> subscriptions;
+  private final List<QueueFence> fences;
 
   /** Reads what {@link SubscriptionExporter#writeState} has written. */
   public SubscriptionImporter(GroupState state, MovingShard shard, ByteBuf source) {
     this.state = state;
     this.shard = shard;
     directory = state.getDirectory();
-    isUnsettled = source.readBoolean();
+    byte status = source.readByte();
+    boolean hasFences = status == SubscriptionExporter.SETTLED_WITH_FENCES;
+    isUnsettled = status != 0 && !hasFences;
     sourceClockLagMs = source.readLong();
     subscriptions = Wire.readList(source, MovedSubscription::decode);
+    fences = hasFences ? Wire.readList(source, QueueFence::decode) : List.of();
   }
 
   /** Throws a {@link PomeloException} if the shard must not be handed over with this state. */
@@ -43,6 +48,10 @@ public final class SubscriptionImporter {
     if (isUnsettled) {
       throw new PomeloException(
           ErrorCode.SUBSCRIPTION_CONFLICT, "a consumer joined just before the shard froze");
+    }
+    if (!fences.isEmpty() && state.getFormatVersion() < FormatVersion.V5) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE, "the target needs format version 5 for the fence of a split");
     }
     // Otherwise this group could not tell a new subscription from a deleted one.
     long tableVersion = state.getReconciler().getTable().version();
@@ -90,6 +99,7 @@ public final class SubscriptionImporter {
       }
     }
     present.forEach(moved -> importSubscription(moved, position));
+    fences.forEach(this::importFence);
     shard.queues().stream()
         .map(queue -> directory.findTopicOfQueue(queue.targetQueueId()))
         .filter(Objects::nonNull)
@@ -167,6 +177,13 @@ public final class SubscriptionImporter {
     if (queue.lock() != null) {
       assignment.setLock(
           queueId, new QueueLock(queue.lock().holderId(), queue.lock().sequence(), position));
+    }
+  }
+
+  private void importFence(QueueFence moved) {
+    Subscription subscription = directory.findSubscription(moved.subscription());
+    if (subscription != null && isQueueOf(moved.subscription(), moved.queueId())) {
+      subscription.getSelfAssignment().getFencesByQueueId().put(moved.queueId(), moved.fence());
     }
   }
 
