@@ -55,7 +55,7 @@ slower than its release and the next assignment.
 | A topic's deletion, a restore | Leases end with their subscription or membership | K |
 | Memory | A lease counts as 4 acknowledged ranges and one for each key. Without that memory, it keeps all keys | |
 | A client of 0.3 | Gets no queue with leased keys, sees a split as a revocation, and releases a moving shard before the freeze | K, `SubscriptionMoverTest` |
-| A group at format version 3 | A revoked queue is stopped until its calls have returned | `GroupMemberTest` |
+| A group at format version 3 | A revoked queue is released once its calls have returned, and serves its other keys beside a hanging one | `GroupMemberTest`, H |
 | A Remoting lock | Moves with its queue. After a split, no child is locked until the parent's holder has committed the split offset, released either queue, or lost its lock | K, `SubscriptionMoverTest` |
 | A reader | Continues in each child or in the target at its offset, and skips what it has handled | S |
 

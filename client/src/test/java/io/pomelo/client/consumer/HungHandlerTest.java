@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.pomelo.client.Consumer;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.LeasedKeys;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
@@ -27,14 +26,7 @@ class HungHandlerTest {
   private final ConsumerFixture fixture = new ConsumerFixture();
   private final ScriptedBrokerGroup brokers = fixture.brokers;
   private final List<Runnable> hungCallBodies = new ArrayList<>();
-  private final Consumer consumer =
-      fixture.startConsumer(
-          fixture.newBuilder().prefetchBytes(PREFETCH_BYTES),
-          message -> {
-            if (message.getBodyAsString().equals("a-hung") && !hungCallBodies.isEmpty()) {
-              hungCallBodies.remove(0).run();
-            }
-          });
+  private final Consumer consumer = startConsumer();
 
   @ParameterizedTest
   @ValueSource(ints = {0, 3000})
@@ -60,10 +52,12 @@ class HungHandlerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 3000})
-  @ExpectedFailure(bug = "unfinalized-cluster-stalls-queue-behind-hung-call", message = "b1")
   void revokedQueueServesOtherKeysWithoutKeyLeases(int revocationDelayMs) {
-    brokers.disableKeyLeases();
+    CompletableFuture<Void> closing = consumer.closeAsync();
     fixture.advanceMs(1000);
+    assertThat(closing).isCompleted();
+    brokers.disableKeyLeases();
+    startConsumer();
 
     runDuringHungCall(
         () -> {
@@ -258,6 +252,16 @@ class HungHandlerTest {
     assertThat(consumer.getTermination()).isCompleted();
     assertThat(brokers.hasMember()).isFalse();
     assertThat(brokers.getProgress(0).watermark()).isEqualTo(2);
+  }
+
+  private Consumer startConsumer() {
+    return fixture.startConsumer(
+        fixture.newBuilder().prefetchBytes(PREFETCH_BYTES),
+        message -> {
+          if (message.getBodyAsString().equals("a-hung") && !hungCallBodies.isEmpty()) {
+            hungCallBodies.remove(0).run();
+          }
+        });
   }
 
   private void runOverlappingCalls(int callCount, int durationMs) {

@@ -301,7 +301,8 @@ public final class HandlerDispatcher implements TaskOwner {
       stoppingAssignments.updateAssignment(queue);
     } else if (fifo.getMessageCount() == 0 && !fifo.hasDroppedMessages()) {
       messages.removeFifo(fifo);
-    } else if (queue.isKeyRestricted(fifo.getKey(), context.options().ordering())
+    } else if (!queue.isDispatchable()
+        || queue.isKeyRestricted(fifo.getKey(), context.options().ordering())
         || stoppingAssignments.isKeyRunning(fifo)) {
       // This wait lasts as long as another handler call, so it must hold no budget.
       messages.dropMessages(fifo, 0);

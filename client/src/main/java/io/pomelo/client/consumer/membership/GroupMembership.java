@@ -66,7 +66,7 @@ final class GroupMembership {
         new StreamReceiver(context, replicas, queues, dispatcher.getBudget(), membershipId);
     this.committer = new ProgressCommitter(context, leader, queues, membershipId);
     this.leases = new HeldLeases(context, leader, membershipId, dispatcher::hasLease);
-    this.releaser = new QueueReleaser(queues, dispatcher, committer, leases);
+    this.releaser = new QueueReleaser(context, queues, dispatcher, committer, leases);
     queues.setMembershipId(membershipId);
     this.topics = topics;
     this.sourceSet = sourceSet;

@@ -202,7 +202,7 @@ public final class HandlerTask implements HandlerWorker.Work, KeyFifo.RunningTas
       return;
     }
     isFinished = true;
-
+    fifo.getQueue().onCallReturned(durationNanos);
     if (isFailureShared) {
       isolateBatchedMessages();
     }

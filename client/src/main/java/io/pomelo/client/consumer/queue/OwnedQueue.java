@@ -72,6 +72,7 @@ public final class OwnedQueue {
 
   private boolean stopped;
   private boolean removed;
+  private @Nullable Revocation revocation;
   private @Nullable KeyLeaseHolder keyLeaseHolder;
 
   /**
@@ -79,7 +80,7 @@ public final class OwnedQueue {
    */
   private long refetchedGapEndOffset;
 
-  /** Equals {@link #stopped}, for the handler threads. */
+  /** Whether the queue is paused or stopped, for the handler threads. */
   private volatile boolean halted;
 
   OwnedQueue(OwnedQueues owner, SubscribedTopic topic, QueueAssignment queueAssignment) {
@@ -158,7 +159,7 @@ public final class OwnedQueue {
     return metadata;
   }
 
-  /** Returns false while the queue is stopped or withheld. */
+  /** Returns false while the queue is paused, stopped or withheld. */
   public boolean isReadable() {
     return !halted && !isWithheld;
   }
@@ -345,7 +346,7 @@ public final class OwnedQueue {
     return stopped && !hasRunningTasksOfAnyAssignment();
   }
 
-  private boolean hasRunningTasksOfAnyAssignment() {
+  public boolean hasRunningTasksOfAnyAssignment() {
     return hasRunningTasks() || owner.getStoppingAssignments().hasCallsIn(this);
   }
 
@@ -396,11 +397,31 @@ public final class OwnedQueue {
   public void markStopped() {
     acknowledgeExpiredOffsets();
     stopped = true;
-    halted = true;
-    owner.onHaltChanged();
+    setPaused(true);
   }
 
-  /** Returns whether the queue is not stopped. Any thread may call this. */
+  /** Prevents or allows further handler calls, unless the queue is stopped. */
+  void setPaused(boolean isPaused) {
+    boolean wasHalted = halted;
+    halted = isPaused || stopped;
+    if (halted != wasHalted) {
+      owner.onHaltChanged();
+    }
+  }
+
+  public Revocation beginRevocation() {
+    revocation = new Revocation(this);
+    return revocation;
+  }
+
+  /** Call this before the FIFO of the call advances. */
+  public void onCallReturned(long durationNanos) {
+    if (revocation != null) {
+      revocation.onCallReturned(durationNanos);
+    }
+  }
+
+  /** Returns whether the queue is neither paused nor stopped. Any thread may call this. */
   public boolean isDispatchable() {
     return !halted;
   }
