@@ -6,6 +6,7 @@ import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.shard.RecordReference;
 import io.pomelo.broker.shard.SourceQueues;
 import io.pomelo.broker.timer.TimerExport;
+import io.pomelo.broker.transaction.TransactionMoves;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.memory.MemoryUse;
@@ -354,8 +355,10 @@ final class PageRead {
   private void addRecord(
       PageItems.RecordKind kind, RecordReference record, ByteBuf content, int index) {
     int queueId =
-        shard.findTargetQueueId(
-            record.queueId(), record.position(), MessageRecord.getKeyHash(content, index));
+        record.queueId() == TransactionMoves.DELETED_QUEUE_ID
+            ? record.queueId()
+            : shard.findTargetQueueId(
+                record.queueId(), record.position(), MessageRecord.getKeyHash(content, index));
     if (queueId != QueueTable.NO_QUEUE) {
       GlobalRecordId id =
           new GlobalRecordId(

@@ -2,6 +2,8 @@ package io.pomelo.broker.move;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.Command;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.move.ImportCursor;
@@ -103,8 +105,7 @@ final class ShardImports {
         && page.heldCount() != ShardPage.UNKNOWN_COUNT
         && context.transactions().countStagedRecords(move.getId())
             > 2L * page.heldCount() + SPARE_STAGED_RECORDS) {
-      context.transactions().discardStagedRecords(move.getId());
-      state.setCursor(next.withoutHeldRecords());
+      restartHeldRecords(move, state);
     }
     String failure =
         importer.failure == null && page.status() == ShardPage.Status.COMPLETE
@@ -174,6 +175,11 @@ final class ShardImports {
     }
   }
 
+  private void restartHeldRecords(PendingMove move, ShardImport state) {
+    context.transactions().discardStagedRecords(move.getId());
+    state.setCursor(state.getCursor().withoutHeldRecords());
+  }
+
   private @Nullable String checkState(PendingMove move, ShardImport state) {
     if (!state.hasAllTimers()) {
       return "a timer fell due on the target during the freeze";
@@ -185,6 +191,11 @@ final class ShardImports {
               (name, participant) -> participant.checkImport(move.shard(), state.listParts(name)));
       return null;
     } catch (PomeloException refusal) {
+      if (refusal.getErrorCode() == ErrorCode.MESSAGE_NOT_FOUND
+          && context.broker().log().getFormatVersion() >= FormatVersion.V5) {
+        // A topic's deletion has added a record behind the cursor, and the copies must be in order.
+        restartHeldRecords(move, state);
+      }
       return refusal.getMessage();
     }
   }

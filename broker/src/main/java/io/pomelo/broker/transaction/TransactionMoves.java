@@ -15,6 +15,7 @@ import io.pomelo.broker.transaction.HeldMessages.State;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
@@ -34,6 +35,12 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionMoves implements MoveParticipant {
   /** The memory that a held record takes on the target until the activation. */
   public static final int STAGED_RECORD_BYTES = StagedRecords.RECORD_BYTES;
+
+  /**
+   * The queue id in the copy of a half message whose topic was deleted. Its generation is the one
+   * that {@link QueueIds} omits, so the target drops it at the decision, as the source would.
+   */
+  public static final int DELETED_QUEUE_ID = QueueIds.of(QueueIds.GENERATION_COUNT, 0);
 
   private static final String SECTION = "staged-records";
 
@@ -85,14 +92,21 @@ public final class TransactionMoves implements MoveParticipant {
     }
   }
 
-  /** Returns the held records of {@code shard} that may be delivered, in log order. */
+  /**
+   * Returns the held records of {@code shard} that may be delivered, in log order. It includes the
+   * first message of a transaction whose topic was deleted, with {@link #DELETED_QUEUE_ID}.
+   */
   public List<RecordReference> listHeldRecords(SourceQueues shard) {
-    return streamMessages(shard)
-        .filter(message -> messages.getState(message) != State.ROLLED_BACK)
+    return IntStream.concat(
+            streamMessages(shard)
+                .filter(message -> messages.getState(message) != State.ROLLED_BACK),
+            streamTransactions(shard)
+                .map(transactions::getFirstMessage)
+                .filter(message -> !hasQueue(message)))
         .mapToObj(
             message ->
                 new RecordReference(
-                    messages.getQueueId(message),
+                    hasQueue(message) ? messages.getQueueId(message) : DELETED_QUEUE_ID,
                     messages.getPosition(message),
                     messages.getSize(message),
                     messages.getChecksum(message)))
@@ -109,7 +123,7 @@ public final class TransactionMoves implements MoveParticipant {
         .streamTransactions()
         .filter(
             transaction ->
-                streamNeededMessages(transaction)
+                streamRoutedMessages(transaction)
                         .mapToObj(message -> isMoving(shard, message))
                         .distinct()
                         .count()
@@ -119,7 +133,7 @@ public final class TransactionMoves implements MoveParticipant {
                 "an open transaction of producer group '%s' has %s; see 'pomelo transaction list'"
                     .formatted(
                         transactions.getProducerGroup(transaction),
-                        streamNeededMessages(transaction).allMatch(this::hasQueue)
+                        streamRoutedMessages(transaction).allMatch(this::hasQueue)
                             ? "messages inside and outside the shard"
                             : "a message in a deleted topic, and must be decided first"))
         .findFirst()
@@ -331,8 +345,8 @@ public final class TransactionMoves implements MoveParticipant {
   }
 
   /**
-   * From format version 5, omits the messages of deleted topics, except the first, whose id is the
-   * transaction's.
+   * From format version 5, omits the messages of deleted topics, except the first, which has the
+   * transaction's id and the content of its checks.
    */
   private IntStream streamNeededMessages(int transaction) {
     int first = transactions.getFirstMessage(transaction);
@@ -341,12 +355,22 @@ public final class TransactionMoves implements MoveParticipant {
         .filter(message -> !omitsDeleted || message == first || hasQueue(message));
   }
 
-  /** Returns the transactions whose needed messages are all in {@code shard}. */
+  /**
+   * Returns the messages that must all be in one shard: from format version 5, those with a queue.
+   */
+  private IntStream streamRoutedMessages(int transaction) {
+    boolean omitsDeleted = context.log().getFormatVersion() >= FormatVersion.V5;
+    return streamMessages(transaction).filter(message -> !omitsDeleted || hasQueue(message));
+  }
+
+  /** Returns the transactions that move with {@code shard}. */
   private IntStream streamTransactions(SourceQueues shard) {
     return transactions
         .streamTransactions()
         .filter(
             transaction ->
-                streamNeededMessages(transaction).allMatch(message -> isMoving(shard, message)));
+                streamMessages(transaction).anyMatch(message -> isMoving(shard, message))
+                    && streamRoutedMessages(transaction)
+                        .allMatch(message -> isMoving(shard, message)));
   }
 }
