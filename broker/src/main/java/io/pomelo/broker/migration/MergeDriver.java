@@ -156,14 +156,19 @@ final class MergeDriver {
   private void visitTopic(int topicId) {
     MergePlan plan = merger.createPlan(topicId);
     waitsByTopicId.remove(topicId);
-    if (plan == null || !(isOverdue(plan) || isGathered(plan)) || hasRemoteHistory(plan)) {
+    if (plan == null || !(isOverdue(plan) || isGathered(plan))) {
+      return;
+    }
+    // A timer that fires into a sealed queue precedes its successors' messages, so the redirection
+    // does not wait for the history.
+    boolean isRedirected = merger.isRedirected(plan);
+    if (isRedirected && hasRemoteHistory(plan)) {
       return;
     }
     if (merger.isMerged(plan)) {
       reportFinishedRanges(plan);
       return;
     }
-    boolean isRedirected = merger.isRedirected(plan);
     String obstacle = isRedirected ? findObstacle(plan) : null;
     if (obstacle != null) {
       putWait(plan, obstacle);

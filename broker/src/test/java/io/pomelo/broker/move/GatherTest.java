@@ -224,6 +224,25 @@ class GatherTest {
   }
 
   @Test
+  void timersKeepTheirOrderWhileTheHistoryOfASealedQueueIsCopied() {
+    client.sendMessage(LOWER_KEY, "history");
+    cluster.acknowledgeMessages(MoveCluster.TOPIC);
+    long dueMs = cluster.getWallTimeMs() + 10_000;
+    client.sendTimer(LOWER_KEY, "later", dueMs + 1000);
+    cluster.sealQueues(1, 1);
+    client.sendTimer(LOWER_KEY, "earlier", dueMs);
+    cluster.isRequestLost = call -> call.type().name().startsWith("READ_HISTORY");
+    cluster.enableShards();
+    cluster.gatherQueues();
+    cluster.runUntil("the timers have fired", () -> cluster.getWallTimeMs() > dueMs + 2000);
+
+    cluster.isRequestLost = _ -> false;
+    cluster.convertQueues();
+
+    assertThat(cluster.readBodies()).containsExactly("history", "earlier", "later");
+  }
+
+  @Test
   void transactionWithKeysOfTwoGroupsDelaysTheGatherUntilItsDecision() {
     GlobalRecordId transaction =
         client.sendBatch(
