@@ -110,6 +110,7 @@ final class ProducerSession {
   private final BatchPacer batchPacer;
   private final ArrayDeque<SequencedBatch> window = new ArrayDeque<>();
   private final SendWindow windowLimit = new SendWindow();
+  private final RerouteBackoff rerouteBackoff = new RerouteBackoff();
   private final List<PendingSend> failedSends = new ArrayList<>();
   private long sessionId = OpenSessionRequest.NEW_SESSION;
   private int epoch = 1;
@@ -653,7 +654,13 @@ final class ProducerSession {
       return;
     }
     if (failedSends.stream().anyMatch(send -> send.isRejectedWith(ErrorCode.QUEUE_SEALED))) {
-      loadRoutes();
+      isLoadingRoutes = true;
+      Duration delay = rerouteBackoff.recordRefusal(runtime.getClock().getMonotonicMs());
+      if (delay.isZero()) {
+        loadRoutes();
+      } else {
+        runtime.schedule(delay, this::loadRoutes);
+      }
     } else {
       buffer.failSends(groupId, failedSends);
       failedSends.clear();
@@ -661,7 +668,6 @@ final class ProducerSession {
   }
 
   private void loadRoutes() {
-    isLoadingRoutes = true;
     cluster
         .getMetadataCache()
         .refreshFrom(
