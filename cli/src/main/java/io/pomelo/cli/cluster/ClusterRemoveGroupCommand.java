@@ -95,10 +95,15 @@ final class ClusterRemoveGroupCommand implements Callable<Integer> {
       admin.getGrowth().setGroupStatus(groupId, status);
     } catch (PomeloException e) {
       // An earlier command may have returned before the removal ended.
-      if (provesRemoval(e) && retireLocalNodes()) {
-        return true;
+      if (!provesRemoval(e)) {
+        throw e;
       }
-      throw e;
+      if (!retireLocalNodes()) {
+        output
+            .getErr()
+            .println("Group " + groupId + " has been removed. Stop its nodes if they still run.");
+      }
+      return true;
     }
     waitOptions.awaitStatus(
         admin.getGrowth(),

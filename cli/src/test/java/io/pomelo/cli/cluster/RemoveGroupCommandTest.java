@@ -1,6 +1,7 @@
 package io.pomelo.cli.cluster;
 
 import static io.pomelo.cli.CommandResult.runClusterCommand;
+import static io.pomelo.cli.CommandResult.runOnServers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.AdminClient;
@@ -68,6 +69,12 @@ class RemoveGroupCommandTest {
           .hasToString("\"removed\"");
 
       consumeAllKeys(client.newReader());
+      assertThat(
+              runOnServers(cluster.getServers(), "cluster remove-group 1")
+                  .parseJson()
+                  .get("status"))
+          .as("status of a repetition without --directory")
+          .hasToString("\"removed\"");
     }
   }
 
