@@ -19,3 +19,21 @@ Three alternating pairs on an idle 32-core machine, with at most 0.4% stolen tim
 - **Most of the storm's gain is the generator's**, which now has four carrier threads instead of two. [The product's change alone](self-clocked-batching.md) left a worst window of 255 ms, and an earlier series of the final rule missed one window in three runs.
 - `timer-burst` is within all limits in one run of three. Its median rose, presumably because [the scans of references](log-holes.md#what-stands-in-the-way) load the replica thread and so start the pacing.
   Its timers fit only because [their limit](bugs/broker-pending-size-lags.md) rose from 53% to 67% of the disk. Two earlier runs that lost 21% and 28% of their CPU time in the burst had violations, presumably late timers.
+
+## At the limits
+
+416b3305 against bba16377, in three alternating pairs on an idle 32-core machine. No run had a violation. Bodies have 256 B, except in `many-queues`.
+
+| Case | Figure | 416b3305 | bba16377 |
+|---|---|---|---|
+| `flash-sale-overload`: 500,000/s for 20 s | Goodput, thousands a second | The run failed, with an unknown cause; 477; 429 | **400**; 462; **402** |
+| | Failed sends | 0; 293,268 | 924,198; 0; 909,066 |
+| | The latest timer, ms | 73; 178 | 169; 154; 287 |
+| | The light client's worst p99, ms | 31; 39 | 48; 39; **209** |
+| `flash-sale --rate=60000`, whose leader gets half of one core for 35 s | The worst window's p99, ms | 30; 26; 24 | 22; 38; 49 |
+| `many-queues`: 300,000 queues at 29,200/s | The same | 11; 15; 28 | 9; 24; 38 |
+| `benchmarks/replacement machine --rate=120000` | The same | 449; 325; 389 | 266; 266; 487 |
+| | Rebuild, MiB/s | 216; 217; 225 | 213; 220; 206 |
+
+Only the overload had failed sends. Its goodput may have fallen by about a tenth; two runs of 416b3305 do not settle that.
+The slowed leader still carried its load, so this case does not reproduce [the late timers of a slow machine](time-at-scale.md#release-050).
