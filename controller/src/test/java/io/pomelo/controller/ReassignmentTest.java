@@ -220,6 +220,23 @@ class ReassignmentTest {
   }
 
   @Test
+  void removalListsOnlyItsGroupAsASource() {
+    fixture = ControllerFixture.createWithShards(2);
+    fixture.createTopic("orders", 8);
+    fixture.setGroupStatus(1, GroupStatus.DRAINING);
+    assertThat(fixture.describeGrowth().movingGroupIds()).containsExactly(1);
+
+    fixture.runUntil(
+        () -> {
+          List<Integer> groupIds = fixture.describeGrowth().movingGroupIds();
+          assertThat(groupIds).doesNotContain(0);
+          return groupIds.isEmpty();
+        });
+
+    assertThat(getTopic("orders").listGroupIds()).containsExactly(0);
+  }
+
+  @Test
   void cancelledRemovalKeepsTheShards() {
     fixture = ControllerFixture.createWithShards(2);
     fixture.createTopic("orders", 8);

@@ -236,19 +236,30 @@ public final class ReassignmentDriver {
     };
   }
 
-  /** Returns the groups that may still have to give shards away. */
+  /**
+   * Returns the groups that have to give shards away. Clients wait for an empty result, so if none
+   * is known while a plan or an alignment is due, it has the draining groups, or else all owners.
+   */
   Set<Integer> listMovingGroupIds() {
     ClusterMetadata metadata = catalog.getMetadata();
     ShardTable shards = metadata.getShards();
     if (!shards.isEnabled()) {
       return new TreeSet<>(catalog.listPendingMoves().keySet());
     }
-    boolean isUnplanned =
-        catalog.getShards().needsPlan(metadata) || catalog.getShards().needsAlignment();
-    Set<Integer> groupIds = new TreeSet<>();
-    (isUnplanned ? shards.shards() : listMisplacedShards(metadata))
-        .forEach(shard -> groupIds.add(shard.groupId()));
+    List<Integer> ownerIds = shards.shards().stream().map(Shard::groupId).toList();
+    List<Integer> drainingIds =
+        metadata.getGroups().stream()
+            .filter(group -> !group.isActive())
+            .map(GroupMetadata::groupId)
+            .toList();
+    Set<Integer> groupIds = new TreeSet<>(ownerIds);
+    groupIds.retainAll(drainingIds);
+    listMisplacedShards(metadata).forEach(shard -> groupIds.add(shard.groupId()));
     shards.moves().forEach(move -> groupIds.add(move.sourceGroupId()));
+    if (groupIds.isEmpty()
+        && (catalog.getShards().needsPlan(metadata) || catalog.getShards().needsAlignment())) {
+      groupIds.addAll(drainingIds.isEmpty() ? ownerIds : drainingIds);
+    }
     return groupIds;
   }
 
