@@ -27,7 +27,7 @@ at 100 to 700 messages/s, with transactions and timers. Every run ended with `st
 | Two of three members are lost, with a spare | No automatic promotion. In another run, `promote-survivor` worked after an exchange |
 | Upgrade, restart, an erased node, rollback to 0.3.0, upgrade, finalization, a replacement; the client of 0.3.0 | 40,099; no violation or failed send |
 | The stock Remoting client through HAProxy: two replacements, then the leader's death | 12,638; no violation, 7 failed sends, whose cause was not examined |
-| Twelve odd arguments of `config set` | Ten were refused with their cause. An unknown package in `log-level` is accepted. So was an unknown `leader-zone`, which is now refused |
+| Twelve odd arguments of `config set` | Ten were refused with their cause. An unknown package in `log-level` and an unknown `leader-zone` were accepted, and are now refused |
 | 770 MiB of log in a disk budget of 256 MiB. Five times: pause both followers, kill all nodes, start the followers first, and later pause the leader | 102,882; no violation. 295 sends failed |
 | Two consumer processes. Twelve pauses of 2.8 to 6 s, with the leader killed or paused from 0.9 s before to 4 s after | 20,338 calls, no overlap outside the documented case. Keys moved 3.78 to 4.36 s after the pause began |
 
@@ -35,7 +35,7 @@ An earlier run of the disk scenario (90,536 acknowledged) kept P1 to P3. Its lat
 
 ## Observations
 
-- One rebuild copied 96 MiB in 8 s at `rebuild-rate=1MiB`; a later one kept the rate. Probably entries in the leader's tail cache are exempt.
+- One rebuild copied 96 MiB in 8 s at `rebuild-rate=1MiB`; a later one kept the rate. Entries in the leader's tail cache [were exempt](bugs/rebuild-from-cache-exceeds-rate.md).
 - `cluster restart` does not suspend replacement. With a delay below a node's restart time, the node is replaced, and the command stops with an error. It now [pauses replacement](rolling-restart.md#pausing-replacement).
 
 ## Not tried

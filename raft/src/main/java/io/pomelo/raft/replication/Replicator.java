@@ -62,6 +62,9 @@ public final class Replicator {
   private long readRetryTimeMs;
   private long endPositionAtLastRead;
 
+  /** The log's end at the follower's first response. Later entries in the cache are not paced. */
+  private long backlogEndPosition;
+
   Replicator(
       ReplicaContext context,
       CommitLog log,
@@ -134,6 +137,7 @@ public final class Replicator {
     if (progress == null || !progress.isSameRun(sender)) {
       newRun = new FollowerProgress(context, log, group, positions, sender, response);
       progress = newRun;
+      backlogEndPosition = log.getEndPosition();
     }
     progress.recordResponse(response);
     if (response.sequence() >= probeSequence) {
@@ -168,12 +172,20 @@ public final class Replicator {
       startProbe(log.getStart());
     }
     while (canSendEntries()) {
-      ByteBuf entries = log.getCachedEntries(sent.endPosition(), context.options().batchBytes());
+      long startPosition = sent.endPosition();
+      boolean isPaced = startPosition < backlogEndPosition && isFollowerPaced();
+      if (isPaced && !hasRebuildTokens()) {
+        break;
+      }
+      ByteBuf entries = log.getCachedEntries(startPosition, context.options().batchBytes());
       if (entries == null) {
         readEntries();
         break;
       }
       sendRequest(entries);
+      if (isPaced) {
+        rebuildRate.removeTokens(sent.endPosition() - startPosition);
+      }
     }
     if (context.getTimeMs() >= nextHeartbeatTimeMs) {
       sendRequest(Unpooled.EMPTY_BUFFER);
@@ -223,12 +235,21 @@ public final class Replicator {
             entries));
   }
 
-  private void readEntries() {
+  /** A voter is not paced, because commits may be waiting for it. */
+  private boolean isFollowerPaced() {
+    return progress != null && (progress.isRebuilding() || !progress.isVoter());
+  }
+
+  private boolean hasRebuildTokens() {
     rebuildRate.setRate(context.rebuildRate().getBytesPerSecond());
     // New entries are exempt from the rate, so that a learner gains on the leader at any load.
     rebuildRate.addTokens((double) (log.getEndPosition() - endPositionAtLastRead));
     endPositionAtLastRead = log.getEndPosition();
-    if (!hasReadFailure() && rebuildRate.hasTokens(context.getTimeMs())) {
+    return rebuildRate.hasTokens(context.getTimeMs());
+  }
+
+  private void readEntries() {
+    if (hasRebuildTokens() && !hasReadFailure()) {
       isReading = true;
       log.readEntries(
           sent.endPosition(),
@@ -254,8 +275,7 @@ public final class Replicator {
         return;
       }
       sendRequest(entries);
-      // A voter is not paced, because commits may be waiting for it.
-      if (progress != null && (progress.isRebuilding() || !progress.isVoter())) {
+      if (isFollowerPaced()) {
         rebuildRate.removeTokens(sent.endPosition() - previous.endPosition());
       }
     }
