@@ -2,6 +2,10 @@ package io.pomelo.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.raft.export.CheckpointDescription;
@@ -10,6 +14,7 @@ import io.pomelo.raft.export.ReplicaExport;
 import io.pomelo.raft.message.SnapshotMessage;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
+import io.pomelo.raft.snapshot.SnapshotSender;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 class SnapshotTest extends ThreeNodeTestBase {
   @Test
@@ -274,6 +280,42 @@ class SnapshotTest extends ThreeNodeTestBase {
     group.runUntil(
         "the snapshot is installed", 20_000, () -> follower.getStatus().role() == Role.FOLLOWER);
     fixture.assertConvergence();
+  }
+
+  @Test
+  void requestForADeletedCheckpointLogsNoWarning() {
+    List<SnapshotMessage.ChunkRequest> requests = new ArrayList<>();
+    group
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof SnapshotMessage.ChunkRequest request) {
+                requests.add(request);
+              }
+              return requests.isEmpty() || !(message instanceof SnapshotMessage);
+            });
+    startFollowerBehindDeletedLog();
+    group.runUntil("a chunk is requested", 30_000, () -> !requests.isEmpty());
+    follower.kill();
+    group.runFor(15_000);
+    List<SnapshotMessage.Expired> expiries = recordMessages(SnapshotMessage.Expired.class);
+    Logger logger = (Logger) LoggerFactory.getLogger(SnapshotSender.class);
+    ListAppender<ILoggingEvent> appender = new ListAppender<>();
+    appender.start();
+    logger.setLevel(Level.INFO);
+    logger.addAppender(appender);
+    try {
+      ByteBuf message =
+          encodeMessage(
+              SimulatedGroup.CLUSTER_ID, follower, leader.getStatus().term(), requests.getFirst());
+      leader.getReplica().handlePeerMessage(follower.getNodeId(), message);
+      group.runUntil("the snapshot has expired", 1000, () -> !expiries.isEmpty());
+    } finally {
+      logger.detachAppender(appender);
+      logger.setLevel(null);
+    }
+
+    assertThat(appender.list).extracting(ILoggingEvent::getLevel).containsExactly(Level.INFO);
   }
 
   private void startFollowerBehindDeletedLog() {

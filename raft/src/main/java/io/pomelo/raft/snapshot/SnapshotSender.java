@@ -147,25 +147,30 @@ public final class SnapshotSender {
                 new Chunk(request.snapshotId(), request.offset(), Unpooled.wrappedBuffer(content));
             executors.replica().execute(() -> messenger.sendMessage(receiverId, chunk));
           } catch (IOException e) {
-            LOGGER.warn(
-                "{} cannot read its checkpoint for node {}: {}",
-                context.name(),
-                receiverId,
-                e.toString());
-            if (e instanceof CorruptionException damage) {
-              executors.replica().execute(() -> handleDamage(receiverId, transfer, damage));
-            }
+            executors.replica().execute(() -> handleReadFailure(receiverId, transfer, e));
           }
         });
   }
 
-  private void handleDamage(int receiverId, Transfer transfer, CorruptionException damage) {
-    stores.forEach(store -> store.reportDamage(damage));
-    // A missing file of one of the two retained checkpoints may still be repaired.
-    if (damage.getCause() instanceof NoSuchFileException
-        && checkpointer.getNewestNumber() > transfer.checkpointNumber() + 1) {
-      sendExpiry(receiverId, transfer.snapshotId());
+  private void handleReadFailure(int receiverId, Transfer transfer, IOException failure) {
+    if (failure instanceof CorruptionException damage) {
+      stores.forEach(store -> store.reportDamage(damage));
+      // A missing file of one of the two retained checkpoints may still be repaired.
+      if (damage.getCause() instanceof NoSuchFileException
+          && checkpointer.getNewestNumber() > transfer.checkpointNumber() + 1) {
+        LOGGER.info(
+            "{} has replaced the checkpoint that node {} was copying, so the transfer restarts",
+            context.name(),
+            receiverId);
+        sendExpiry(receiverId, transfer.snapshotId());
+        return;
+      }
     }
+    LOGGER.warn(
+        "{} cannot read its checkpoint for node {}: {}",
+        context.name(),
+        receiverId,
+        failure.toString());
   }
 
   private void sendExpiry(int receiverId, long snapshotId) {
