@@ -5,6 +5,7 @@ import io.pomelo.client.PomeloClient;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.SettingTable;
+import io.pomelo.server.LogLevels;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -94,6 +95,13 @@ final class ClusterConfigCommand {
           parts[1].strip().equalsIgnoreCase(DEFAULT_VALUE)
               ? ""
               : parseArgument(cluster, () -> setting.normalizeValue(parts[1]));
+      if (setting == ClusterSetting.LOG_LEVEL) {
+        LogLevels.findUnknownPackage(value)
+            .ifPresent(
+                name -> {
+                  throw cluster.newUsageError("log-level: package '" + name + "' does not exist");
+                });
+      }
       if (valuesByKey.put(setting.getKey(), value) != null) {
         throw cluster.newUsageError(setting.getKey() + " is given twice");
       }
