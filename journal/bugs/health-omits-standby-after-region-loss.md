@@ -5,4 +5,4 @@
 - **Cause:** Health queried only the nodes of the topology, which are the primary's.
 - **Fix:** If a group has no leader, health also queries the other region. Where a failover would be accepted, the cause names that region, the time up to which it has the group's data, and the command. A group that waits for its handover is no longer called empty.
 - **Test:** `StandbyCommandTest#healthAdvisesAFailoverOnceThePrimaryRegionIsLost`.
-- **Cost:** With a standby and silent nodes, such a check takes up to 4 s longer. The console still lists only the primary's nodes.
+- **Cost:** With a standby and silent nodes, such a check takes up to 4 s longer. The console shows the standby since [a later fix](console-omits-regions.md).

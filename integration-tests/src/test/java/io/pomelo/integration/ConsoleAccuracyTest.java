@@ -1,13 +1,17 @@
 package io.pomelo.integration;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.client.Producer;
 import io.pomelo.server.cluster.LocalCluster;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -86,5 +90,46 @@ class ConsoleAccuracyTest {
     browser.submitField("topic", "orders");
 
     assertThat(browser.readTexts(".timeline li")).hasSize(1);
+  }
+
+  @Test
+  void textKeepsItsSpacesAndShowsControlCharacters() throws IOException {
+    String key = " order  2\u202egnp.exe\u0007";
+    Producer producer = client.newProducer();
+    producer.send(
+        Message.builder("payments")
+            .key(key)
+            .delay(Duration.ofDays(2))
+            .body(key.substring(0, 10))
+            .build());
+    producer.send(Message.builder("payments").key(key).body(new byte[] {0, 1, 65}).build());
+
+    browser.openPage("timers");
+    assertThat(browser.executeScript("return document.querySelector('tbody a').innerText"))
+        .isEqualTo(" order  2U+202Egnp.exeU+0007");
+
+    browser.openPage("timeline?key=" + URLEncoder.encode(key, UTF_8));
+    assertThat(browser.readTexts(".timeline pre"))
+        .containsExactlyInAnyOrder("order 2U+202E", "hex 00 01 41");
+  }
+
+  @Test
+  void longNamesWrapOnAPhone() throws IOException {
+    String name = "w".repeat(100);
+    client.newAdminClient().createTopic(name);
+    client.newConsumer(name).topics(name).start(_ -> {}).close();
+    client.newProducer().send(Message.builder(name).key(name).build());
+    browser.setViewport(390, 1000);
+    try {
+      for (String page : List.of("topics/topic?name=", "consumers/group?name=", "timeline?key=")) {
+        browser.openPage(page + name);
+
+        assertThat(browser.readTexts("main")).singleElement().asString().contains(name);
+        assertThat(browser.listOverflowingTexts()).as(page).isEmpty();
+      }
+    } finally {
+      browser.setViewport(1280, 1000);
+      client.newAdminClient().getConsumerGroups().deleteSubscription(name, name);
+    }
   }
 }

@@ -4,9 +4,12 @@ import io.pomelo.protocol.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.awaitility.Awaitility;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
@@ -80,6 +83,18 @@ final class ConsoleBrowser implements AutoCloseable {
     saveScreenshot(page);
   }
 
+  /** Loads {@code page} until the texts of {@code selector} pass {@code assertion}. */
+  void awaitPage(String page, String selector, Consumer<List<String>> assertion) {
+    Awaitility.await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInSameThread()
+        .untilAsserted(
+            () -> {
+              openPage(page);
+              assertion.accept(readTexts(selector));
+            });
+  }
+
   void saveScreenshot(String name) throws IOException {
     Files.write(
         outputDirectory.resolve(name.replaceAll("\\W", "-") + ".png"),
@@ -111,6 +126,16 @@ final class ConsoleBrowser implements AutoCloseable {
             selector);
     return ((List<?>) texts)
         .stream().map(text -> text.toString().strip().replaceAll("\\s+", " ")).toList();
+  }
+
+  /** Returns the texts of the page, cards and cells that are narrower than their content. */
+  List<?> listOverflowingTexts() {
+    return (List<?>)
+        driver.executeScript(
+            """
+            return Array.from(document.querySelectorAll('html, .card, td'))
+              .filter(element => element.scrollWidth > element.clientWidth).map(element => element.innerText)
+            """);
   }
 
   List<String> takeBrowserErrors() {

@@ -16,7 +16,9 @@ import io.pomelo.server.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,12 +75,7 @@ class ConsoleGrowthTest {
     spanning.rollback();
     await().atMost(TIMEOUT).until(() -> browser.readTexts("tbody tr").isEmpty());
 
-    TopicMetadata topic = admin.describeTopic("orders");
-    String movedKey =
-        keys.stream()
-            .filter(key -> topic.routeKey(KeyHash.hashKey(key.getBytes(UTF_8))).groupId() == 1)
-            .findFirst()
-            .orElseThrow();
+    String movedKey = findMovedKey(admin, keys);
     producer.send(createMessage(movedKey));
     browser.openPage("timeline?key=" + movedKey);
     assertThat(browser.readTexts(".timeline .badge")).containsExactly("half", "waiting", "waiting");
@@ -89,6 +86,55 @@ class ConsoleGrowthTest {
         .asString()
         .endsWith(" 2");
     assertThat(browser.takeBrowserErrors()).isEmpty();
+  }
+
+  @Test
+  void moveKeepsTheIdsOfMessagesAndTheCountOfTimers() throws Exception {
+    List<String> keys = IntStream.range(0, 32).mapToObj(index -> "order-" + index).toList();
+    Map<String, String> blockedIdsByKey = new HashMap<>();
+    Map<String, String> waitingIdsByKey = new HashMap<>();
+    for (String key : keys) {
+      blockedIdsByKey.put(key, producer.send(createMessage(key)).getMessageId());
+      producer.send(Message.builder("orders").key(key).delay(Duration.ofHours(2)).build());
+      producer.prepare(createMessage(key));
+      waitingIdsByKey.put(key, producer.send(createMessage(key)).getMessageId());
+    }
+    AdminClient admin = client.newAdminClient();
+    cluster.addGroups(1);
+    admin.getGrowth().startRebalance();
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> admin.getGrowth().describeGrowth().movingGroupIds().isEmpty());
+    client
+        .newConsumer("stock")
+        .topics("orders")
+        .start(
+            _ -> {
+              throw new IllegalStateException("unknown SKU");
+            });
+
+    String movedKey = findMovedKey(admin, keys);
+    browser.awaitPage(
+        "timeline?key=" + movedKey,
+        ".timeline .card > p:last-child code",
+        ids ->
+            assertThat(ids).contains(blockedIdsByKey.get(movedKey), waitingIdsByKey.get(movedKey)));
+    browser.awaitPage(
+        "consumers/group?name=stock",
+        "section:first-of-type td:nth-child(3) code",
+        ids -> assertThat(ids).containsAll(blockedIdsByKey.values()));
+    browser.awaitPage(
+        "timers?range=1d",
+        ".statistics div",
+        texts -> assertThat(texts).contains("Pending 32", "Due in this range 32"));
+  }
+
+  private static String findMovedKey(AdminClient admin, List<String> keys) {
+    TopicMetadata topic = admin.describeTopic("orders");
+    return keys.stream()
+        .filter(key -> topic.routeKey(KeyHash.hashKey(key.getBytes(UTF_8))).groupId() == 1)
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives the console of a healthy cluster. */
@@ -184,6 +185,21 @@ class ConsoleTest {
         .isEqualTo("pomelo dead-letter add --server '[::1]:7400' -- --force 0-1");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "cluster config set spare-reuse=any-group, cluster config set spare-reuse=any-group --server a:1",
+    "cluster promote-survivor --group 0, cluster promote-survivor --server a:1 --group 0",
+    "storage discard-log, storage discard-log"
+  })
+  void commandOfAHealthCauseGetsTheServer(String arguments, String expectedArguments)
+      throws IOException {
+    browser.openPage("overview");
+    assertThat(
+            browser.evaluateExport(
+                "format.js", "addServerOption('pomelo " + arguments + "', 'a:1')"))
+        .isEqualTo("pomelo " + expectedArguments);
+  }
+
   @Test
   void totalIsALowerBoundWhileAGroupHasNoLeader() throws IOException {
     browser.openPage("overview");
@@ -254,13 +270,7 @@ class ConsoleTest {
     browser.setViewport(375, 1400);
     browser.openPage(page + (page.contains("?") ? "&" : "?") + "phone");
 
-    assertThat(
-            browser.executeScript(
-                """
-                return Array.from(document.querySelectorAll('html, .card, td'))
-                  .filter(element => element.scrollWidth > element.clientWidth).map(element => element.innerText)
-                """))
-        .isEqualTo(List.of());
+    assertThat(browser.listOverflowingTexts()).isEmpty();
     assertThat(
             browser.executeScript(
                 "return getComputedStyle(document.querySelector('td'), '::before').content"))

@@ -58,7 +58,7 @@ final class ClusterHealthCommand implements Callable<Integer> {
       try {
         ClusterView view = ClusterView.fetchView(connector, servers);
         if (isLastAttempt || ClusterHealth.evaluateView(view).healthy()) {
-          return ClusterHealth.evaluateRegions(view, servers).addControllerWarnings(view);
+          return ClusterHealth.evaluateRegions(view, servers);
         }
       } catch (IOException e) {
         if (isLastAttempt) {

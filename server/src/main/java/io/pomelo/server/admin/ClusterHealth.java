@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterHealth(
     boolean healthy, int nodeCount, int groupCount, List<Cause> causes, List<Warning> warnings) {
+  /** In all releases, only its message shows which of a node's replicas has reported an issue. */
+  private static final List<String> CONTROLLER_MESSAGE_PREFIXES =
+      List.of("Replica controller ", "The standby of the controller ", "Standby region: ");
+
   /** An unsafe configuration or an unfinished upgrade, which leaves the cluster healthy. */
   public record Warning(String warning, List<Integer> nodeIds, String message) {}
 
@@ -38,22 +42,32 @@ public record ClusterHealth(
 
   /**
    * Evaluates {@code view} without I/O. Missing leaders come first, then missing nodes, which cause
-   * many other issues, and then the nodes in order.
+   * many other issues, then the issues of broker groups, and then all others.
    */
   public static ClusterHealth evaluateView(ClusterView view) {
     return evaluateView(view, Map.of(), Optional.empty());
   }
 
   /**
-   * Like {@link #evaluateView(ClusterView)}, but queries the standby region if a group has no
-   * leader, or an upgrade is not finalized. {@code servers} are those from which {@code view} was
-   * fetched.
+   * Like {@link #evaluateView(ClusterView)}, but also queries the controller, and the standby
+   * region if a group has no leader, or an upgrade is not finalized. {@code servers} are those from
+   * which {@code view} was fetched.
    */
   public static ClusterHealth evaluateRegions(ClusterView view, Collection<HostPort> servers) {
-    return evaluateView(
+    return evaluateRegions(
         view,
-        FailoverAdvice.fetchAdvice(view, servers),
-        UpgradeFinalization.fetchStandbyAdvice(view));
+        FailoverAdvice.isNeeded(view)
+            ? StandbyLookup.fetchRegions(view, servers)
+            : Optional.empty());
+  }
+
+  /** Like {@link #evaluateRegions(ClusterView, Collection)}, with the regions already fetched. */
+  public static ClusterHealth evaluateRegions(ClusterView view, Optional<RegionView> regions) {
+    return evaluateView(
+            view,
+            regions.map(both -> FailoverAdvice.createAdvice(view, both)).orElse(Map.of()),
+            UpgradeFinalization.fetchStandbyAdvice(view))
+        .addControllerWarnings(view);
   }
 
   private static ClusterHealth evaluateView(
@@ -103,7 +117,9 @@ public record ClusterHealth(
                 issue.message()));
       }
     }
-    nodeCauses.sort(Comparator.comparing(cause -> cause.cause() != HealthCause.NODE_DOWN));
+    nodeCauses.sort(
+        Comparator.comparing((Cause cause) -> cause.cause() != HealthCause.NODE_DOWN)
+            .thenComparing(cause -> cause.groupId() == null));
     causes.addAll(nodeCauses);
     addZoneCauses(view, causes);
     return new ClusterHealth(
@@ -143,7 +159,8 @@ public record ClusterHealth(
 
   private static boolean isReportedByController(HealthIssue issue) {
     return issue.cause() == HealthCause.REPLACEMENT_RUNNING
-        || issue.cause() == HealthCause.REPLACEMENT_BLOCKED;
+        || issue.cause() == HealthCause.REPLACEMENT_BLOCKED
+        || CONTROLLER_MESSAGE_PREFIXES.stream().anyMatch(issue.message()::startsWith);
   }
 
   private static String describeNoLeader(

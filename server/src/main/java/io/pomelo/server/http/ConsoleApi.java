@@ -4,12 +4,18 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.pomelo.client.Credentials;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.protocol.node.ReplicaSummary;
 import io.pomelo.server.admin.ClusterHealth;
 import io.pomelo.server.admin.ClusterView;
+import io.pomelo.server.admin.NodeClient;
 import io.pomelo.server.admin.NodeConnector;
+import io.pomelo.server.admin.StandbyLookup;
+import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +35,16 @@ final class ConsoleApi {
   private static final String MISSING_GROUPS_HEADER = "pomelo-missing-groups";
 
   private final NodeConfig config;
+  private final List<HostPort> ownAddresses;
   private final Semaphore queryPermits = new Semaphore(MAX_CONCURRENT_QUERIES);
 
   ConsoleApi(NodeConfig config) {
     this.config = config;
+    ownAddresses = List.of(config.clientAddress());
   }
 
   FullHttpResponse reportHealth(@Nullable Credentials credentials) throws IOException {
-    ClusterHealth health = evaluateHealth(fetchView(credentials));
+    ClusterHealth health = ClusterHealth.evaluateRegions(fetchView(credentials), ownAddresses);
     return HttpResponses.createJson(health)
         .setStatus(
             health.healthy() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE);
@@ -49,7 +57,7 @@ final class ConsoleApi {
     if (name.equals("overview")) {
       ClusterView view = fetchView(credentials);
       return HttpResponses.createJson(
-          ClusterOverview.fromView(view, evaluateHealth(view), config.nodeId()));
+          ClusterOverview.fromViews(view, StandbyLookup.fetchRegions(view, ownAddresses), config));
     }
     if (!queryPermits.tryAcquire()) {
       throw new HttpException(
@@ -58,7 +66,7 @@ final class ConsoleApi {
     }
     try (PomeloClient client =
         PomeloClient.builder()
-            .servers(config.clientAddress().toString())
+            .servers(fetchServers(credentials))
             .credentials(credentials)
             .requestTimeout(REQUEST_TIMEOUT)
             .build()) {
@@ -74,12 +82,34 @@ final class ConsoleApi {
     }
   }
 
-  private ClusterHealth evaluateHealth(ClusterView view) {
-    return ClusterHealth.evaluateRegions(view, List.of(config.clientAddress()));
+  /**
+   * Returns the addresses from which a client gets the metadata. A spare has none, and that of a
+   * replaced or rebuilding node is outdated, so those name the primary region's members. A standby
+   * adds itself, because it may be fenced, but may also be all that is left.
+   */
+  private String[] fetchServers(@Nullable Credentials credentials) throws IOException {
+    NodeClient node =
+        NodeConnector.forCredentials(credentials).createClient(config.clientAddress());
+    ReplicaSummary replica = node.fetchStatus(/* includePlan= */ false).broker();
+    NodeRole role = replica == null ? NodeRole.SPARE : replica.role();
+    boolean isServing =
+        replica != null
+            && replica.leaderId() >= 0
+            && (role == NodeRole.LEADER || role == NodeRole.FOLLOWER);
+    List<String> servers = new ArrayList<>();
+    if (isServing || role == NodeRole.STANDBY) {
+      servers.add(config.clientAddress().toString());
+    }
+    if (!isServing) {
+      node.fetchPlan(NodeClient.STATUS_TIMEOUT)
+          .topology()
+          .listBrokerNodes()
+          .forEach(member -> servers.add(member.clientAddress()));
+    }
+    return servers.stream().distinct().toArray(String[]::new);
   }
 
   private ClusterView fetchView(@Nullable Credentials credentials) throws IOException {
-    return ClusterView.fetchView(
-        NodeConnector.forCredentials(credentials), List.of(config.clientAddress()));
+    return ClusterView.fetchView(NodeConnector.forCredentials(credentials), ownAddresses);
   }
 }

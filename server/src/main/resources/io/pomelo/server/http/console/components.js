@@ -2,9 +2,20 @@ import { MISSING, formatCount } from './format.js';
 
 const isPresent = (child) => child !== null && child !== undefined && child !== false;
 
+// These have no glyph, or change the direction of the text. Tabs and line feeds take their own space.
+const INVISIBLE_CHARACTER = /([^\P{Cc}\t\n]|[\p{Bidi_Control}\p{Zl}\p{Zp}\u00ad\u200b\u2060\ufeff])/u;
+
+/** Replaces each invisible character by an element with its code point. */
+function markInvisibleCharacters(text) {
+  return text.split(INVISIBLE_CHARACTER).map((part, index) => (index % 2 === 0
+    ? part
+    : createElement('span', { className: 'code-point' }, `U+${part.codePointAt(0).toString(16).toUpperCase().padStart(4, '0')}`)));
+}
+
 /** Replaces the children. Strings become text nodes: no data is ever parsed as markup. */
 export function setChildren(element, ...children) {
-  element.replaceChildren(...children.flat(Infinity).filter(isPresent));
+  element.replaceChildren(...children.flat(Infinity).filter(isPresent)
+    .flatMap((child) => (typeof child === 'string' ? markInvisibleCharacters(child) : child)));
   return element;
 }
 
@@ -18,6 +29,9 @@ export const createBadge = (tone, text) => createElement('span', { className: `b
 export const createNotice = (tone, ...children) => createElement('div', { className: `notice ${tone}` }, children);
 export const createColumns = (...cards) => createElement('div', { className: 'columns' }, cards);
 
+export const createCredentialsNote = () =>
+  location.protocol === 'https:' && createNote('Set ', createCode('POMELO_CREDENTIALS'), ' to your credentials file first.');
+
 export function createCard(title, ...children) {
   return createElement('section', { className: 'card' }, createElement('h2', {}, title), children);
 }
@@ -28,7 +42,7 @@ export function createLink(page, parameters, text) {
   return createElement('a', { href: formatLocation(page, parameters) }, text);
 }
 
-export const createKeyLink = (key) => (key ? createLink('timeline', { key }, key) : MISSING);
+export const createKeyLink = (key) => (key ? Object.assign(createLink('timeline', { key }, key), { className: 'key' }) : MISSING);
 
 /** Highlights a count that is 0 in normal operation. */
 export const createErrorCount = (count) => (count > 0 ? createBadge('error', formatCount(count)) : '0');

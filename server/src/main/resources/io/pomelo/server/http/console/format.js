@@ -32,6 +32,11 @@ export function formatCommand(server, subcommand, ...values) {
   return ['pomelo', subcommand, '--server', quoteArgument(server), ...separator, ...values.map(quoteArgument)].join(' ');
 }
 
+/** Completes a command that a node's message quotes. `pomelo storage` works on files, and has no such option. */
+export function addServerOption(command, server) {
+  return command.replace(/^pomelo (?!storage )\S+ .+?(?= --|$)/, (words) => `${words} --server ${quoteArgument(server)}`);
+}
+
 export const LOWER_BOUND_PREFIX = 'at least ';
 
 /** Returns the text before a sum that lacks the broker groups in the set `missingGroupIds`. */

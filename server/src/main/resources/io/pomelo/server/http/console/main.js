@@ -1,7 +1,7 @@
 // Routes `#page?parameters` to a page: { title, createControls?, loadContent, refreshMs? }.
 import { waitForRefresh } from './api.js';
 import { createBadge, createElement, formatLocation, setChildren } from './components.js';
-import { startMonitor } from './monitor.js';
+import { listRegions, startMonitor } from './monitor.js';
 import { consumerGroupPage, consumersPage } from './pages/consumers.js';
 import { movesPage } from './pages/moves.js';
 import { overviewPage } from './pages/overview.js';
@@ -79,7 +79,8 @@ async function showPage() {
 function showStatus(overview) {
   const status = document.getElementById('status');
   if (overview) {
-    setChildren(status, `Cluster ${overview.cluster_id.slice(0, 8)}, node ${overview.node_id}`,
+    const role = listRegions(overview).find((region) => region.isOwn)?.role;
+    setChildren(status, `Cluster ${overview.cluster_id.slice(0, 8)}, node ${overview.node_id}${role ? ` of the ${role} region` : ''}`,
       overview.health.healthy ? createBadge('success', 'Healthy') : createBadge('error', 'Unhealthy'));
   } else {
     setChildren(status, createBadge('error', 'Disconnected'));

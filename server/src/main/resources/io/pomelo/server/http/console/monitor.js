@@ -20,10 +20,16 @@ export const getClusterTimeMs = () => Date.now() + clockOffsetMs;
 /** Returns a promise of the latest overview, which is rejected if that poll failed. */
 export const getOverview = () => latestPoll;
 
-/** Returns the client address of the node that serves the console. */
 const listMembers = (overview) => overview.nodes.filter((node) => node.group_id !== null);
 
-export const getServerAddress = (overview) => overview.nodes.find((node) => node.node_id === overview.node_id).address;
+/** Returns `{ role, addresses, isOwn }` for both regions, of which at most one serves the console. */
+export function listRegions({ standby, address }) {
+  const createRegion = (role, addresses) => ({ role, addresses, isOwn: addresses.includes(address) });
+  return standby === null ? [] : [
+    createRegion('primary', standby.primary.split(',')),
+    createRegion(standby.state === 'fenced' ? 'fenced' : 'standby', standby.standby.split(',')),
+  ];
+}
 
 export function getHistory() {
   const toMs = points.at(-1).timeMs;
@@ -51,9 +57,9 @@ function computeQuantileMs(bucketCounts, boundsSeconds, quantile) {
 
 /** Pairs each node's samples of a cumulative metric. It omits a node that was down or whose counter was reset. */
 function listChanges(previous, current, metric) {
-  const previousNodes = new Map(previous.nodes.map((node) => [node.node_id, node]));
+  const previousNodes = new Map(previous.nodes.map((node) => [node.address, node]));
   return current.nodes.flatMap((node) => {
-    const previousNode = previousNodes.get(node.node_id);
+    const previousNode = previousNodes.get(node.address);
     const [before, after] = [findSample(previousNode, metric), findSample(node, metric)];
     const elapsedMs = node.status?.wall_time_ms - previousNode?.status?.wall_time_ms;
     return before && after && after.value >= before.value && elapsedMs > 0 ? [{ before, after, elapsedMs }] : [];
@@ -112,7 +118,7 @@ export function formatTotalRate(overview, rate) {
 }
 
 function recordPoint(previous, current) {
-  const timeMs = current.nodes.find((node) => node.node_id === current.node_id)?.status?.wall_time_ms ?? getClusterTimeMs();
+  const timeMs = current.time_ms;
   clockOffsetMs = timeMs - Date.now();
   const isContinuous = previous && timeMs - points.at(-1).timeMs < MAX_INTERVAL_MS;
   points.push({ timeMs, ...(isContinuous && computeIntervalValues(previous, current)) });

@@ -1,9 +1,12 @@
 import { createLineChart } from '../charts.js';
 import {
-  createBadge, createCard, createCode, createColumns, createElement, createLink, createNotice, createStatistics, createTable,
+  createBadge, createCard, createCode, createColumns, createCredentialsNote, createElement, createLink, createNotice,
+  createStatistics, createTable,
 } from '../components.js';
-import { MISSING, formatCompact, formatCount, formatDuration, formatSize } from '../format.js';
-import { POLL_INTERVAL_MS, findSample, formatTotalCount, formatTotalRate, getHistory, getOverview } from '../monitor.js';
+import { MISSING, addServerOption, formatCompact, formatCount, formatDuration, formatSize, formatTime } from '../format.js';
+import {
+  POLL_INTERVAL_MS, findSample, formatTotalCount, formatTotalRate, getHistory, getOverview, listRegions,
+} from '../monitor.js';
 
 const ROLE_TONES = { leader: 'success', follower: 'neutral', candidate: 'warning', learner: 'warning', spare: 'neutral', standby: 'neutral', down: 'error' };
 
@@ -14,13 +17,25 @@ function getRole({ status, group_id: groupId }) {
   return status.broker?.role ?? (groupId === null ? 'spare' : 'learner');
 }
 
-function renderCause({ cause, group_id: groupId, message }) {
+/** A node's message has its commands in single quotes. */
+function renderMessage(message, server) {
+  return message.split(/'(pomelo [^']+)'/).map((part, index) => (index % 2 === 0 ? part : createCode(addServerOption(part, server))));
+}
+
+/** A warning has the field `warning` instead of `cause`, and no group. */
+function renderIssue({ warning, cause = warning, group_id: groupId = null, message }, server) {
   return createElement('p', {},
-    createElement('strong', {}, groupId === null ? `${cause}: ` : `${cause} in group ${groupId}: `), message,
+    createElement('strong', {}, groupId === null ? `${cause}: ` : `${cause} in group ${groupId}: `), renderMessage(message, server),
     cause === 'transaction_unresolved' && [' ', createLink('transactions', {}, 'Decide it')]);
 }
 
-const renderCauses = ({ healthy, causes }) => !healthy && createNotice('error', causes.map(renderCause));
+/** Shows all that `pomelo cluster health` prints. Some causes leave the cluster healthy. */
+function renderHealth({ health: { healthy, causes, warnings }, server }) {
+  const renderIssues = (tone, issues) => issues.length > 0 && createNotice(tone,
+    issues.map((issue) => renderIssue(issue, server)),
+    issues.some(({ message }) => message.includes("'pomelo ")) && createCredentialsNote());
+  return [renderIssues(healthy ? 'warning' : 'error', causes), renderIssues('warning', warnings)];
+}
 
 function renderDisk(node) {
   const [used, capacity] = ['disk_used_bytes', 'disk_capacity_bytes'].map((metric) => findSample(node, metric)?.value);
@@ -46,14 +61,23 @@ function renderNodes(nodes) {
   ]);
 }
 
-/** Only the leaders of a cluster with a standby region report its lag. */
-function renderStandby(nodes) {
-  const leaders = nodes.filter((node) => findSample(node, 'standby_lag_seconds'));
-  return leaders.length > 0 && createCard('Standby region', createTable({ rows: leaders }, '', [
-    ['Group', (node) => node.group_id],
-    ['Lag', (node) => formatDuration(1000 * findSample(node, 'standby_lag_seconds').value), 'number'],
-    ['Unshipped', (node) => formatSize(findSample(node, 'standby_lag_bytes').value), 'number'],
-  ]));
+/** Shows `pomelo cluster standby status`. */
+function renderRegions(overview) {
+  const { state, epoch, groups } = overview.standby;
+  return Object.assign(createColumns(
+    createCard(`Regions, epoch ${epoch}`, createTable({ rows: listRegions(overview) }, '', [
+      ['Region', ({ role, isOwn }) => createElement('div', { className: 'inline' }, role, isOwn && createBadge('info', 'this console'))],
+      ['Nodes', ({ addresses }) => createElement('div', { className: 'inline' }, addresses.map(createCode))],
+    ])),
+    createCard(`Standby: ${state}`, createTable({ rows: groups }, '', [
+      ['Group', (row) => row.group],
+      ['Leader', (row) => row.leader_node_id ?? MISSING],
+      ['Replicas', (row) => row.standby_replicas],
+      ['Lag', (row) => formatDuration(1000 * (row.lag_seconds ?? NaN)), 'number'],
+      ['Unshipped', (row) => formatSize(row.lag_bytes), 'number'],
+      ['Data until (UTC)', (row) => formatTime(Date.parse(row.data_until)), 'number'],
+    ])),
+  ), { id: 'regions' });
 }
 
 function renderCharts(history) {
@@ -77,7 +101,8 @@ export const overviewPage = {
     const history = getHistory();
     const latest = history.points.at(-1);
     return [
-      renderCauses(overview.health),
+      renderHealth(overview),
+      overview.standby && renderRegions(overview),
       createStatistics(
         ['Sent per second', formatTotalRate(overview, latest.sendRate)],
         ['Delivered per second', formatTotalRate(overview, latest.deliveryRate)],
@@ -86,8 +111,7 @@ export const overviewPage = {
         ['Pending timers', formatTotalCount(overview, 'pending_timers')],
       ),
       renderCharts(history),
-      createCard('Groups and leaders', renderNodes(overview.nodes)),
-      renderStandby(overview.nodes),
+      createCard(`Groups and leaders${overview.standby ? ' of the primary region' : ''}`, renderNodes(overview.nodes)),
     ];
   },
 };

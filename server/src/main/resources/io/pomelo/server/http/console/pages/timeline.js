@@ -1,23 +1,28 @@
 import { fetchQuery } from '../api.js';
 import {
-  createBadge, createCode, createElement, createInput, createLink, createNote, createNotice, createSelect,
+  createBadge, createCode, createCredentialsNote, createElement, createInput, createLink, createNote, createNotice,
+  createSelect,
 } from '../components.js';
 import { formatCommand, formatCount, formatSize, formatTime } from '../format.js';
-import { getOverview, getServerAddress } from '../monitor.js';
+import { getOverview } from '../monitor.js';
 
 const STATE_TONES = { half: 'warning', waiting: 'warning', scheduled: 'info', cancelled: 'neutral', visible: 'success' };
 const PERIODS = [['', 'Any time'], ['10m', '10 minutes ago'], ['1h', '1 hour ago'], ['1d', '1 day ago']];
 
-/** Returns the body as text, or in hexadecimal if it is not UTF-8. */
+const BINARY_CHARACTER = /[^\P{Cc}\t\n\r]/u;
+
+/** Returns the body as text, or in hexadecimal if it is not UTF-8 or has control characters. */
 function decodeBody(message) {
   const bytes = Uint8Array.from(atob(message.body), (character) => character.charCodeAt(0));
   const isTruncated = bytes.length < message.body_size;
   const suffix = isTruncated ? ` … (${formatSize(message.body_size)} in all)` : '';
+  const hexText = `hex ${Array.from(bytes, (byte) => byte.toString(16).padStart(2, '0')).join(' ')}`;
   try {
     // Stream mode accepts a character that the truncation has split.
-    return new TextDecoder('utf-8', { fatal: true }).decode(bytes, { stream: isTruncated }) + suffix;
+    const text = new TextDecoder('utf-8', { fatal: true, ignoreBOM: true }).decode(bytes, { stream: isTruncated });
+    return (BINARY_CHARACTER.test(text) ? hexText : text) + suffix;
   } catch {
-    return `hex ${Array.from(bytes, (byte) => byte.toString(16).padStart(2, '0')).join(' ')}${suffix}`;
+    return hexText + suffix;
   }
 }
 
@@ -31,7 +36,7 @@ function renderDelivery({ consumer_group: name, acknowledged, failure }) {
 
 function renderRemedy(tone, explanation, ...commands) {
   return createNotice(tone, createElement('p', {}, explanation), createElement('pre', {}, commands.join('\n')),
-    location.protocol === 'https:' && createNote('Set ', createCode('POMELO_CREDENTIALS'), ' to your credentials file first.'));
+    createCredentialsNote());
 }
 
 function renderCauses({ state, message_id: messageId, transaction_id: transactionId, deliveries }, server) {
@@ -82,7 +87,7 @@ export const timelinePage = {
         ? 'No message found in the reachable groups.'
         : 'No message found. It was never stored, was rolled back, or has expired.');
     }
-    const server = getServerAddress(await getOverview());
+    const { server } = await getOverview();
     return [
       createElement('ol', { className: 'timeline' }, rows.map((message) => renderMessage(message, server))),
       truncated && createNote(`Only the first ${rows.length} messages are shown. Select a topic or a later start.`),

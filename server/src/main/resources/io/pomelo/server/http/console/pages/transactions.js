@@ -3,7 +3,7 @@ import {
   createCard, createCode, createElement, createErrorCount, createKeyLink, createSelect, createStatistics, createTable,
 } from '../components.js';
 import { formatAbsence, formatCommand, formatCount, formatDuration } from '../format.js';
-import { formatMaxDuration, formatTotalCount, getClusterTimeMs, getOverview, getServerAddress } from '../monitor.js';
+import { formatMaxDuration, formatTotalCount, getClusterTimeMs, getOverview } from '../monitor.js';
 
 // A refresh replaces the elements, so their state is kept here.
 const expandedIds = new Set();
@@ -29,7 +29,7 @@ export const transactionsPage = {
         ['Age of the oldest', formatMaxDuration(overview, 'oldest_transaction_age_seconds')],
       ),
       createCard('Oldest first', createTable(transactions, formatAbsence('No open transactions found', missingGroupIds), [
-        ['Transaction', (open) => renderTransaction(open.transaction_id, getServerAddress(overview))],
+        ['Transaction', (open) => renderTransaction(open.transaction_id, overview.server)],
         ['Producer group', (open) => open.producer_group],
         ['Topic', (open) => open.topic],
         ['Key', (open) => (open.key_unreadable ? '(unreadable)' : createKeyLink(open.key))],
