@@ -12,4 +12,8 @@
 - **Cost:** One request for each connection and broadcast consumer with a namespace. A topic's first send waits for the controller, instead of its route query.
 - **Further case, fixed:** A pull consumer without registered topics claimed nothing, and got another namespace's messages until its node had learned of that one's claim.
   Its pull of an unowned topic now makes the claim, for the namespace in its report (`NamespaceTest#pullConsumerClaimsItsTopicBeforeAnotherNamespaceSends`, which failed before).
-  Like a heartbeat, it waits at most 0.5 s for the controller. A lite-pull consumer claims only after its first heartbeat, because a report changes a clustering one's offsets.
+  Like a heartbeat, it waits at most 0.5 s for the controller.
+- **Lite-pull before its first heartbeat, partly fixed:** It claimed nothing, because a report changes a clustering one's offsets. A query for the group's offset now shows that it is clustering, so its stated namespace counts.
+  Without a query or a seek, it is a broadcast consumer, and is asked. `NamespaceTest` has both cases, which failed before.
+- **What remains:** After a seek, both kinds send the same requests (`NamespaceTest#litePullConsumerThatStartsWithASeekClaimsItsTopicBeforeItsHeartbeat`, an expected failure).
+  Claiming the stated namespace would bring back the first symptom. Refusing the pull would stop a program that seeks in a topic of producers without a namespace, for up to 30 s.

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.pomelo.client.AdminClient;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.compatibility.TestCluster;
+import io.pomelo.protocol.ExpectedFailure;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -19,6 +21,9 @@ import org.apache.rocketmq.client.producer.TransactionMQProducer;
 import org.apache.rocketmq.common.consumer.ConsumeFromWhere;
 import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageExt;
+import org.apache.rocketmq.common.sysflag.PullSysFlag;
+import org.apache.rocketmq.remoting.protocol.RequestCode;
+import org.apache.rocketmq.remoting.protocol.body.ConsumerRunningInfo;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -135,6 +140,61 @@ class NamespaceTest extends Scenario {
     DefaultMQProducer producer = startProducer("production", new DefaultMQProducer(group));
     assertThatThrownBy(() -> producer.send(createMessage("refused")))
         .hasMessageContaining("belongs to namespace 'staging'");
+  }
+
+  /** A report would make it store and commit its group's offsets. */
+  @Test
+  void clusteringLitePullConsumerClaimsItsTopicBeforeItsHeartbeat() throws Exception {
+    RawClient consumer = addResource(new RawClient(0));
+    invokeAsStaging(consumer, RequestCode.QUERY_CONSUMER_OFFSET);
+
+    awaitClaim(consumer, "staging");
+  }
+
+  @Test
+  void broadcastLitePullConsumerClaimsForItsOwnNamespaceBeforeItsHeartbeat() throws Exception {
+    RawClient consumer = addResource(new RawClient(0));
+    ConsumerRunningInfo report = new ConsumerRunningInfo();
+    report.getProperties().put("namespaceV2", "production");
+    consumer.setResponseBody(RequestCode.GET_CONSUMER_RUNNING_INFO, report.encode());
+
+    awaitClaim(consumer, "production");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "remoting-broadcast-claims-other-namespace", message = "the topic's owner")
+  void litePullConsumerThatStartsWithASeekClaimsItsTopicBeforeItsHeartbeat() throws Exception {
+    RawClient consumer = addResource(new RawClient(0));
+    invokeAsStaging(consumer, RequestCode.GET_MIN_OFFSET);
+
+    invokeAsStaging(consumer, RequestCode.PULL_MESSAGE);
+
+    assertOwner("staging");
+  }
+
+  /** A pull does not wait for a slow controller. */
+  private void awaitClaim(RawClient consumer, String expectedNamespace) {
+    awaitAssertion(
+        () -> {
+          invokeAsStaging(consumer, RequestCode.PULL_MESSAGE);
+          assertOwner(expectedNamespace);
+        });
+  }
+
+  private void assertOwner(String expectedNamespace) {
+    assertThat(admin.describeCluster().getAttributes().getValues(topic))
+        .as("the topic's owner")
+        .containsEntry("namespace", expectedNamespace);
+  }
+
+  /** Sends a request of a lite-pull consumer, whose connection states the namespace staging. */
+  private void invokeAsStaging(RawClient consumer, int requestCode) throws Exception {
+    int liteFlags = PullSysFlag.buildSysFlag(false, false, true, false, true);
+    Map<String, Object> fields =
+        new HashMap<>(
+            Map.of("queueOffset", 0, "maxMsgNums", 1, "subscription", "*", "sysFlag", liteFlags));
+    fields.putAll(Map.of("ns", "staging", "consumerGroup", group, "topic", topic, "queueId", 0));
+    consumer.invokeRequest(requestCode, fields, "");
   }
 
   private List<MessageExt> consumeBroadcast(String namespace, String topicName) throws Exception {

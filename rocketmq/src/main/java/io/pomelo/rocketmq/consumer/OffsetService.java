@@ -232,6 +232,7 @@ final class OffsetService {
 
   private CompletableFuture<RemotingResponse> handleQuery(RemotingRequest request) {
     ClientSession session = sessions.getSession(request);
+    session.recordGroupOffsetQuery();
     CompletableFuture<RemotingResponse> query =
         gateway
             .applyToQueue(
@@ -478,6 +479,7 @@ final class OffsetService {
 
   private CompletableFuture<RemotingResponse> handleRangeQuery(RemotingRequest request) {
     ClientSession session = sessions.getSession(request);
+    session.recordRangeQuery();
     return gateway
         .applyToQueue(
             request.getQueue(),

@@ -39,6 +39,8 @@ public final class ClientSession {
   private String namespace = "";
   private final Map<Integer, Long> precedingLockPositions = new HashMap<>();
   private long firstHeartbeatMs = Long.MAX_VALUE;
+  private boolean hasQueriedGroupOffset;
+  private boolean mayHaveSought;
   private int version;
   private Principal principal;
 
@@ -57,6 +59,24 @@ public final class ClientSession {
     return connection.sendRequest(
         RequestCode.GET_CONSUMER_RUNNING_INFO.getCode(),
         Map.of("consumerGroup", group, "clientId", clientId, "jstackEnable", "false"));
+  }
+
+  /** Notes a query for a group's offset, which only a clustering consumer sends. */
+  public void recordGroupOffsetQuery() {
+    hasQueriedGroupOffset = true;
+  }
+
+  boolean hasQueriedGroupOffset() {
+    return hasQueriedGroupOffset;
+  }
+
+  /** Notes a query for a queue's first offset, which precedes each seek. */
+  public void recordRangeQuery() {
+    mayHaveSought = true;
+  }
+
+  boolean mayHaveSought() {
+    return mayHaveSought;
   }
 
   public long getConnectionId() {

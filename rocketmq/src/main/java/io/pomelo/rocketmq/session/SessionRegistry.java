@@ -391,13 +391,20 @@ public final class SessionRegistry {
     }
     ClientSession session = getSession(pull);
     ConsumerData consumer = session.findConsumer(pull.getGroup());
+    boolean isUndeclaredLitePull =
+        consumer == null && (pull.getInt("sysFlag", 0) & LITE_PULL_FLAG) != 0;
+    boolean isClustering =
+        isUndeclaredLitePull
+            ? session.hasQueriedGroupOffset()
+            : consumer != null && consumer.isClustering();
     // A report would make a clustering lite-pull consumer store and commit its group's offsets.
-    if (consumer == null && (pull.getInt("sysFlag", 0) & LITE_PULL_FLAG) != 0) {
+    // After a seek it queries no offset, and only its heartbeat shows its message model.
+    if (isUndeclaredLitePull && !isClustering && session.mayHaveSought()) {
       return null;
     }
     // Only a report shows whose namespace the shared connection of broadcast consumers states.
     CompletableFuture<String> namespace =
-        consumer != null && consumer.isClustering()
+        isClustering
             ? CompletableFuture.completedFuture(pull.getNamespace())
             : session.requestReport(pull.getGroup()).thenApply(SessionRegistry::parseNamespace);
     CompletableFuture<Boolean> claim =
