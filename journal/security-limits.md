@@ -8,4 +8,4 @@ A model examined the documented limits, and changed no code for these.
 | One node's certificate cannot be revoked | By reading | Replacing the authority, and a rolling restart, revoke it. A revocation list would be a new feature |
 | Stock Java clients verify no certificate by default | `TlsHelper.buildSslContext` uses `InsecureTrustManagerFactory` unless two system properties are set | A server cannot tell whether a client has verified it |
 | A recorded Remoting signature can be replayed | `AclClientRPCHook.doBeforeRequest` signs only the request's fields and body | It has no nonce, and most requests have no time, so a replay equals a legitimate repetition. The node refuses plain text, so recording needs the previous limit |
-| A recorded gRPC signature stays valid | `Signature.sign` signs only `x-mq-date-time`, and `CallAuthenticator` does not compare that with its clock | The Java client formats the time in its local zone and appends a literal `Z`. A tolerance would have to be about a day, and would refuse a client with a wrong clock. `credential rotate` and `retire` end such a signature |
+| A recorded gRPC signature stays valid for a week | `Signature.sign` signs only `x-mq-date-time` | [A shorter limit](bugs/grpc-signature-never-expires.md) would refuse clients in other time zones, or with wrong clocks. `credential rotate` and `retire` end such a signature |

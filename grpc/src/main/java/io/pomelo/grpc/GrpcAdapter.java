@@ -38,7 +38,9 @@ public final class GrpcAdapter implements AutoCloseable {
    */
   public GrpcAdapter(ClientRuntime runtime, ConnectorOptions options, PauseDetector pauses) {
     gateway = options.createGateway(runtime, this::hasConnections);
-    connections = new GrpcConnections(runtime, gateway.getClock(), pauses, options.bufferBytes());
+    connections =
+        new GrpcConnections(
+            runtime, gateway.getClock(), gateway::isGroupTimeKnown, pauses, options.bufferBytes());
     BatchingProducer producer =
         new BatchingProducer(gateway.getCluster(), options.createProducerOptions());
     transactions = new GrpcTransactionService(gateway, options.createProducerOptions());

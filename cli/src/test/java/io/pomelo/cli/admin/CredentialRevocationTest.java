@@ -14,8 +14,10 @@ import io.pomelo.server.config.Settings;
 import io.pomelo.server.layout.ClusterLayout;
 import io.pomelo.server.layout.FreePorts;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -93,16 +95,19 @@ class CredentialRevocationTest {
     assertWithdrawalIsEnforced(credentials, primaryEndpoints);
     List<Endpoint> endpoints = listEndpoints(listAllNodes());
     assertWithdrawalIsEnforced(createCredentials("new", endpoints), endpoints);
+
+    assertAdminRotationIsEnforced(getClusterDirectory().resolve("standby"));
   }
 
   @Test
   void fencedRegionEnforcesChanges() throws Exception {
-    startRegions(configureCluster());
+    startRegions(configureCluster().spareCount(1));
     CredentialSet credentials = createCredentials("fenced", listEndpoints(listAllNodes()));
     first.killNodes(first.listNodeIds());
     failOver();
 
     assertWithdrawalIsEnforced(credentials, startFencedRegion());
+    assertRefusal(listEndpoints(List.of(first.getConfigs().getLast())), credentials);
 
     runStandby("rejoin", "--force").parseJson();
     assertRefusedAfterRejoin(credentials);
@@ -132,6 +137,60 @@ class CredentialRevocationTest {
     for (String name : List.of("unshipped-retired-next", "unshipped-created", "created-later")) {
       awaitAcceptance(listEndpoints(listAllNodes()), name);
     }
+  }
+
+  @Test
+  void replacedNodeThatReturnsAfterItsRemovalEnforcesChanges() throws Exception {
+    startCluster(configureCluster().spareCount(1));
+    List<Endpoint> endpoints = listEndpoints(first.getConfigs().subList(2, 3));
+    CredentialSet credentials = createCredentials("replaced", endpoints);
+    first.killNode(2);
+    runOnCluster("cluster", "config", "set", "replacement-delay=1s");
+    await()
+        .atMost(TIMEOUT.multipliedBy(2))
+        .untilAsserted(() -> runOnCluster("cluster", "remove-spare", "2", "--force"));
+    withdrawCredentials(credentials);
+
+    first.restartNodes(List.of(2));
+
+    awaitAcceptance(endpoints, "valid");
+    awaitRefusal(endpoints, credentials);
+  }
+
+  @Test
+  void recordedGrpcSignatureExpires() throws Exception {
+    startCluster(configureCluster());
+    NodeConfig node = first.getConfigs().getFirst();
+    awaitAcceptance(listEndpoints(List.of(node)), "valid");
+    Credentials credentials = Credentials.readFile(getCredentialsFile("valid"));
+    Instant now = Instant.now();
+
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(
+                        NodePort.sendGrpcRequest(node, credentials, now.minus(Duration.ofDays(9))))
+                    .contains("the signature has expired"));
+    assertThat(NodePort.sendGrpcRequest(node, credentials, now.minus(Duration.ofDays(5))))
+        .isEqualTo(NodePort.sendGrpcRequest(node, credentials, now))
+        .doesNotContain("expired");
+  }
+
+  /** The RocketMQ port never accepts {@code admin}. */
+  private void assertAdminRotationIsEnforced(Path region) throws Exception {
+    List<Endpoint> endpoints =
+        listEndpoints(listAllNodes()).stream()
+            .filter(endpoint -> !isRocketMqPort(endpoint.port()))
+            .toList();
+    Path adminFile = getClusterDirectory().resolve("admin.credentials");
+    Files.copy(adminFile, getCredentialsFile("previous-admin"));
+
+    CommandResult.runClusterCommand(region, "secure", "--rotate-admin", "--force").parseJson();
+
+    Files.copy(adminFile, getCredentialsFile("admin"));
+    awaitAcceptance(endpoints, "admin");
+    assertThat(listAccepting(endpoints, "previous-admin")).isEmpty();
   }
 
   /** A command waits for a removed node once that has asked for the credentials. */
@@ -229,8 +288,10 @@ class CredentialRevocationTest {
         .toList();
   }
 
+  /** Omits spares, which have no credentials of the fenced region after a restart. */
   private List<Endpoint> listFencedEndpoints() {
     return listEndpoints(first.getConfigs()).stream()
+        .filter(endpoint -> !endpoint.node().isSpare())
         .filter(endpoint -> !isRocketMqPort(endpoint.port()))
         .toList();
   }

@@ -31,6 +31,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.concurrent.TimeUnit;
@@ -106,50 +109,9 @@ enum NodePort {
   },
 
   GRPC {
-    private static final String DATE_TIME = "20260101T000000Z";
-
     @Override
     String sendRequest(NodeConfig node, Credentials credentials) throws IOException {
-      Metadata headers = new Metadata();
-      putHeader(headers, "x-mq-client-id", "probe");
-      putHeader(headers, "x-mq-date-time", DATE_TIME);
-      putHeader(
-          headers,
-          "authorization",
-          "MQv2-HMAC-SHA1 Credential=%s, SignedHeaders=x-mq-date-time, Signature=%s"
-              .formatted(
-                  credentials.getName(),
-                  HexFormat.of().formatHex(signText(credentials, DATE_TIME))));
-      HostPort address = node.rocketMqAddress();
-      ManagedChannel channel =
-          NettyChannelBuilder.forAddress(address.host(), address.port())
-              .sslContext(
-                  GrpcSslContexts.configure(
-                          ConnectionSecurity.configureClient(credentials.getAuthorities()))
-                      .build())
-              .build();
-      try {
-        return MessagingServiceGrpc.newBlockingStub(channel)
-            .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
-            .withDeadlineAfter(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-            .recallMessage(
-                RecallMessageRequest.newBuilder()
-                    .setTopic(Resource.newBuilder().setName("orders"))
-                    .build())
-            .getStatus()
-            .getMessage();
-      } catch (StatusRuntimeException e) {
-        if (!isRefusal(e.toString())) {
-          throw e;
-        }
-        return e.toString();
-      } finally {
-        channel.shutdownNow();
-      }
-    }
-
-    private static void putHeader(Metadata headers, String name, String value) {
-      headers.put(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER), value);
+      return sendGrpcRequest(node, credentials, Instant.now());
     }
   };
 
@@ -164,6 +126,52 @@ enum NodePort {
   /** Returns the text of the response. */
   abstract String sendRequest(NodeConfig node, Credentials credentials)
       throws IOException, InterruptedException;
+
+  static String sendGrpcRequest(NodeConfig node, Credentials credentials, Instant signingTime)
+      throws IOException {
+    String dateTime =
+        DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'")
+            .format(signingTime.atOffset(ZoneOffset.UTC));
+    Metadata headers = new Metadata();
+    putHeader(headers, "x-mq-client-id", "probe");
+    putHeader(headers, "x-mq-date-time", dateTime);
+    putHeader(
+        headers,
+        "authorization",
+        "MQv2-HMAC-SHA1 Credential=%s, SignedHeaders=x-mq-date-time, Signature=%s"
+            .formatted(
+                credentials.getName(), HexFormat.of().formatHex(signText(credentials, dateTime))));
+    HostPort address = node.rocketMqAddress();
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(address.host(), address.port())
+            .sslContext(
+                GrpcSslContexts.configure(
+                        ConnectionSecurity.configureClient(credentials.getAuthorities()))
+                    .build())
+            .build();
+    try {
+      return MessagingServiceGrpc.newBlockingStub(channel)
+          .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
+          .withDeadlineAfter(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .recallMessage(
+              RecallMessageRequest.newBuilder()
+                  .setTopic(Resource.newBuilder().setName("orders"))
+                  .build())
+          .getStatus()
+          .getMessage();
+    } catch (StatusRuntimeException e) {
+      if (!isRefusal(e.toString())) {
+        throw e;
+      }
+      return e.toString();
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  private static void putHeader(Metadata headers, String name, String value) {
+    headers.put(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER), value);
+  }
 
   private static boolean isRefusal(String response) {
     return response.contains("name or secret is wrong")

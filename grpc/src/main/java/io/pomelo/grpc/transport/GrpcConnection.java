@@ -27,7 +27,7 @@ public final class GrpcConnection implements StockConnection {
 
   private final Channel channel;
   private final @Nullable ConnectionLogin login;
-  private final CallAuthenticator authenticator = new CallAuthenticator();
+  private final CallAuthenticator authenticator;
   private final Clock clock;
   private final PauseDetector pauses;
   private final PingProbe probe;
@@ -44,12 +44,14 @@ public final class GrpcConnection implements StockConnection {
   GrpcConnection(
       Channel channel,
       @Nullable ConnectionLogin login,
+      CallAuthenticator authenticator,
       Clock clock,
       PauseDetector pauses,
       ByteBudget requestBudget,
       ByteBudget responseBudget) {
     this.channel = channel;
     this.login = login;
+    this.authenticator = authenticator;
     this.clock = clock;
     this.pauses = pauses;
     this.requestBudget = requestBudget;

@@ -14,7 +14,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The open connections, and the memory budgets that they share. */
@@ -26,6 +29,7 @@ public final class GrpcConnections {
   private final Map<AddressPair, GrpcConnection> connections = new HashMap<>();
   private final GrpcClients clients = new GrpcClients();
   private final Clock clock;
+  private final Supplier<OptionalLong> groupTimeMs;
   private final PauseDetector pauses;
   private final ByteBudget requestBudget;
   private final ByteBudget responseBudget;
@@ -33,9 +37,18 @@ public final class GrpcConnections {
 
   /** Requests and unsent responses may each hold {@code bufferBytes}. */
   public GrpcConnections(
-      ClientRuntime runtime, Clock groupClock, PauseDetector pauses, long bufferBytes) {
+      ClientRuntime runtime,
+      Clock groupClock,
+      BooleanSupplier isGroupTimeKnown,
+      PauseDetector pauses,
+      long bufferBytes) {
     this.pauses = pauses;
     clock = groupClock;
+    groupTimeMs =
+        () ->
+            isGroupTimeKnown.getAsBoolean()
+                ? OptionalLong.of(groupClock.getWallTimeMs())
+                : OptionalLong.empty();
     requestBudget = new ByteBudget(bufferBytes);
     responseBudget = new ByteBudget(bufferBytes);
     stallCheck = new PeriodicTask(runtime, STALL_CHECK_INTERVAL, this::endStalledCalls);
@@ -59,7 +72,14 @@ public final class GrpcConnections {
   void addChannel(Channel channel, @Nullable ConnectionLogin login) {
     AddressPair addresses = new AddressPair(channel.remoteAddress(), channel.localAddress());
     GrpcConnection connection =
-        new GrpcConnection(channel, login, clock, pauses, requestBudget, responseBudget);
+        new GrpcConnection(
+            channel,
+            login,
+            new CallAuthenticator(groupTimeMs),
+            clock,
+            pauses,
+            requestBudget,
+            responseBudget);
     connections.put(addresses, connection);
     channel.closeFuture().addListener(_ -> connections.remove(addresses, connection));
     stallCheck.ensureScheduled();
