@@ -7,6 +7,7 @@ import static io.pomelo.server.security.SecuredCluster.TIMEOUT;
 import static io.pomelo.server.security.SecuredCluster.assertFailsWith;
 import static io.pomelo.server.security.SecuredCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.pomelo.client.AdminClient;
@@ -21,6 +22,7 @@ import io.pomelo.client.TopicSettings;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.consumer.origin.MessageOrigin;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.TopicNames;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -166,6 +168,25 @@ class InspectionAuthorizationTest {
 
     assertThat(readBodies(otherTopic)).isEmpty();
     assertThat(operator.listDeadLetters(group, MessageQuery.ALL, 10)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "security-unverified-dead-letter-reaches-any-topic", message = "forged")
+  void unverifiedDeadLetterCannotAddContentToATopicOfItsGroup() {
+    subscribeGroup();
+    cluster.admin.createTopic(TopicNames.getDeadLetterTopic(group), 1, TopicSettings.NONE);
+    List<String> deadLetter = forgeDeadLetter(topic, "");
+
+    Throwable refusal =
+        catchThrowable(
+            () ->
+                cluster
+                    .admin
+                    .getDeadLetters()
+                    .resolveDeadLetters(group, deadLetter, Resolution.REPUBLISH_UNVERIFIED));
+
+    assertThat(readBodies(topic)).doesNotContain("forged");
+    assertThat(refusal).isNotNull();
   }
 
   private void subscribeGroup() {
