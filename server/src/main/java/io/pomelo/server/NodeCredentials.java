@@ -156,7 +156,7 @@ final class NodeCredentials {
 
   /** A backup may have credentials that were deleted since. */
   private boolean mayHaveLostMetadata(NodeReplicas replicas) {
-    versionFile.scanLog(replicas.getBrokerReplica().getExport());
+    versionFile.scanLog(replicas.getBrokerReplica().getExport()::scanCommands);
     return replicas.getBrokerReplica().isRestored()
         || replicas.getBroker().getQueues().getConfirmation().isPending();
   }

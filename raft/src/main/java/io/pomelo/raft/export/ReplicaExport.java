@@ -17,6 +17,7 @@ import io.pomelo.storage.log.ReadCallback;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,24 +80,23 @@ public final class ReplicaExport {
   }
 
   /**
-   * Visits the commands of {@code commandType} that the log now has after the newest checkpoint,
-   * committed or not. {@code completion} receives whether all could be read.
+   * Visits the commands with a type in {@code visitorsByType} that the log now has after the newest
+   * checkpoint, committed or not, in no particular order. {@code completion} receives whether all
+   * could be read.
    */
   public void scanCommands(
-      int commandType, Consumer<ByteBuf> visitor, Consumer<Boolean> completion) {
-    new CommandScan(commandType, visitor, completion)
+      Map<Integer, Consumer<ByteBuf>> visitorsByType, Consumer<Boolean> completion) {
+    new CommandScan(visitorsByType, completion)
         .readAfter(checkpointer.getNewestPositions().applied());
   }
 
   private final class CommandScan implements ReadCallback {
     private final long endPosition = log.getEndPosition();
-    private final int commandType;
-    private final Consumer<ByteBuf> visitor;
+    private final Map<Integer, Consumer<ByteBuf>> visitorsByType;
     private final Consumer<Boolean> completion;
 
-    CommandScan(int commandType, Consumer<ByteBuf> visitor, Consumer<Boolean> completion) {
-      this.commandType = commandType;
-      this.visitor = visitor;
+    CommandScan(Map<Integer, Consumer<ByteBuf>> visitorsByType, Consumer<Boolean> completion) {
+      this.visitorsByType = visitorsByType;
       this.completion = completion;
     }
 
@@ -116,7 +116,7 @@ public final class ReplicaExport {
           offset += LogEntry.getSize(entries, offset)) {
         last = LogEntry.getPoint(entries, offset);
       }
-      EntryPayload.visitCommands(entries, commandType, visitor);
+      visitorsByType.forEach((type, visitor) -> EntryPayload.visitCommands(entries, type, visitor));
       entries.release();
       if (last == null) {
         completion.accept(false);

@@ -3,6 +3,7 @@ package io.pomelo.server.region;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.Broker;
 import io.pomelo.broker.core.CommandType;
+import io.pomelo.broker.queue.MetadataCommands;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.Request;
@@ -28,6 +29,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 
 /** Answers one READ_UNSHIPPED_DECISIONS from the log of a fenced group's leader. */
 final class UnshippedDecisionRead implements ReadCallback {
@@ -40,6 +43,8 @@ final class UnshippedDecisionRead implements ReadCallback {
   private final List<Decision> decisions = new ArrayList<>();
   private final Deque<OriginLookup> lookups = new ArrayDeque<>();
   private long nextPosition;
+  private final Map<Integer, Consumer<ByteBuf>> metadataVisitors =
+      MetadataCommands.createVisitors(this::recordMetadataUpdate);
   private long metadataVersion = -1;
   private boolean isLookupPending;
   private boolean isStartingLookups;
@@ -96,14 +101,13 @@ final class UnshippedDecisionRead implements ReadCallback {
     EntryPayload.visitCommands(entry, CommandType.DECIDE_TRANSACTIONS, this::addDecisions);
     EntryPayload.visitCommands(
         entry, CommandType.DECIDE_OWNED_TRANSACTIONS, this::addOwnedDecisions);
-    EntryPayload.visitCommands(
-        entry,
-        CommandType.UPDATE_METADATA,
-        body -> {
-          if (metadataVersion < 0 && body.isReadable()) {
-            metadataVersion = MetadataUpdate.decode(body).baseVersion();
-          }
-        });
+    metadataVisitors.forEach((type, visitor) -> EntryPayload.visitCommands(entry, type, visitor));
+  }
+
+  private void recordMetadataUpdate(MetadataUpdate update) {
+    if (metadataVersion < 0) {
+      metadataVersion = update.baseVersion();
+    }
   }
 
   private void addDecisions(ByteBuf body) {

@@ -1,8 +1,7 @@
 package io.pomelo.server.security;
 
 import io.netty.buffer.ByteBuf;
-import io.pomelo.broker.core.CommandType;
-import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.broker.queue.MetadataCommands;
 import io.pomelo.protocol.security.CredentialTable;
 import io.pomelo.raft.export.ReplicaExport;
 import io.pomelo.storage.CorruptionException;
@@ -13,6 +12,8 @@ import io.pomelo.storage.file.FileFormat;
 import io.pomelo.storage.file.FileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,12 @@ import org.slf4j.LoggerFactory;
 public final class CredentialVersionFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(CredentialVersionFile.class);
   private static final FileFormat FORMAT = new FileFormat("PCRV", 1);
+
+  /** See {@link ReplicaExport#scanCommands}. */
+  @FunctionalInterface
+  public interface LogScanner {
+    void scanCommands(Map<Integer, Consumer<ByteBuf>> visitorsByType, Consumer<Boolean> completion);
+  }
 
   private final ChecksummedFile file;
   private final WriteQueue writes;
@@ -52,18 +59,17 @@ public final class CredentialVersionFile {
    * On its first call, searches the log for a version that the previous process enforced before it
    * had written the file. A replica applies only commands that are durable in its own log.
    */
-  public void scanLog(ReplicaExport log) {
+  public void scanLog(LogScanner log) {
     if (!isScanStarted) {
       isScanStarted = true;
       log.scanCommands(
-          CommandType.UPDATE_METADATA,
-          body -> {
-            CredentialTable logged =
-                body.isReadable() ? MetadataUpdate.decode(body).credentials() : null;
-            if (logged != null && logged.version() > version) {
-              storeVersion(logged.version());
-            }
-          },
+          MetadataCommands.createVisitors(
+              update -> {
+                CredentialTable logged = update.credentials();
+                if (logged != null && logged.version() > version) {
+                  storeVersion(logged.version());
+                }
+              }),
           isComplete -> {
             version = isComplete ? version : Long.MAX_VALUE;
             isScanEnded = true;
