@@ -42,6 +42,7 @@ import io.pomelo.storage.checkpoint.MemoryCheckpointBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -70,6 +71,9 @@ final class ControllerFixture {
 
   /** Answers the reservations of the groups that report a budget. */
   Consumer<NodeRequestSender.Callback> reservationHandler = _ -> {};
+
+  /** The groups that send no reports. */
+  Set<Integer> silentGroupIds = Set.of();
 
   int givenUpQueueCount;
   List<GrowthWait> groupWaits = List.of();
@@ -129,9 +133,11 @@ final class ControllerFixture {
   void runRound() {
     ClusterMetadata metadata = getMetadata();
     for (GroupMetadata group : metadata.getGroups()) {
-      dispatchRequest(
-          FrameType.SYNCHRONIZE_GROUP,
-          createSynchronization(group.groupId(), metadata.getVersion()));
+      if (!silentGroupIds.contains(group.groupId())) {
+        dispatchRequest(
+            FrameType.SYNCHRONIZE_GROUP,
+            createSynchronization(group.groupId(), metadata.getVersion()));
+      }
     }
     pollController();
   }

@@ -65,6 +65,7 @@ class CodecPropertyTest {
           "PacedProduceResponse",
           "PeerHello",
           "ProgressReplacement",
+          "ReserveQueuesRequest",
           "SignedCommit",
           "SubscriptionChanges",
           "SynchronizeGroupRequest",

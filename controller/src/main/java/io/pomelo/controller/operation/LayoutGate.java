@@ -124,12 +124,7 @@ final class LayoutGate {
         failure = proposeChange(change);
       }
     } else if (failure == null && nowNanos - change.deadlineNanos() >= 0) {
-      failure =
-          new PomeloException(
-              ErrorCode.OVERLOADED,
-              "broker groups "
-                  + awaitedGroupIds
-                  + " have not confirmed that they have memory for the new queues");
+      failure = round.createTimeoutFailure();
     } else if (failure == null) {
       round.sendRequests(sender);
       return;

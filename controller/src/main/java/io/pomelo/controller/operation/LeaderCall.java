@@ -84,7 +84,8 @@ final class LeaderCall implements NodeRequestSender.Callback {
     wasRedirected = leaderIndex >= 0 && !wasRedirected;
     if (leaderIndex >= 0) {
       nodeIndex = leaderIndex;
-    } else if (errorCode != ErrorCode.METADATA_STALE) {
+    } else if (errorCode != ErrorCode.METADATA_STALE
+        && errorCode != ErrorCode.SUBSCRIPTION_CONFLICT) {
       nodeIndex++;
     }
     nextRequestNanos = clock.getMonotonicNanos() + (wasRedirected ? 0 : RETRY_DELAY_NANOS);

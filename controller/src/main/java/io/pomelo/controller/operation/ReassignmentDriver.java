@@ -60,7 +60,8 @@ public final class ReassignmentDriver {
   private static final int ALL_SHARDS = -1;
 
   /** It delays the next attempt of its step, and is reported until the step is no longer needed. */
-  private record Refusal(Action action, String message, long metadataVersion, long endNanos) {}
+  private record Refusal(
+      Action action, Cause cause, String message, long metadataVersion, long endNanos) {}
 
   /** It keeps its plan, since a new one could need other queues than the announced ones. */
   private record DelayedStep(ShardStep step, SplitDelayedException delay) {}
@@ -192,6 +193,10 @@ public final class ReassignmentDriver {
 
   /** A step that a limit has refused is tried again after a delay, or a change to the metadata. */
   public void onStepApplied(ShardStep step, @Nullable String refusal) {
+    endStep(step, Cause.LIMIT_EXCEEDED, refusal);
+  }
+
+  private void endStep(ShardStep step, Cause cause, @Nullable String refusal) {
     boolean isGated =
         step.action() == Action.APPLY_PLAN
             || step.action() == Action.ALIGN_TOPICS
@@ -210,6 +215,7 @@ public final class ReassignmentDriver {
           step.action() == Action.BEGIN_MOVE ? (int) step.id() : ALL_SHARDS,
           new Refusal(
               step.action(),
+              cause,
               refusal,
               catalog.getMetadata().getVersion(),
               clock.getMonotonicNanos() + REFUSAL_DELAY_NANOS));
@@ -289,7 +295,7 @@ public final class ReassignmentDriver {
           waits.add(
               new GrowthWait(
                   shard == null ? firstGroupId : shard.groupId(),
-                  Cause.LIMIT_EXCEEDED,
+                  refusal.cause(),
                   "",
                   refusal.message()));
         });
@@ -431,6 +437,8 @@ public final class ReassignmentDriver {
         failure -> {
           if (failure instanceof SplitDelayedException delay) {
             delayedStep = new DelayedStep(step, delay);
+          } else if (failure.getErrorCode() == ErrorCode.SUBSCRIPTION_CONFLICT) {
+            endStep(step, Cause.MOVE, failure.getMessage());
           } else {
             onStepApplied(
                 step,

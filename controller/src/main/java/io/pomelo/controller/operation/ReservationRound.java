@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.controller.metadata.MetadataCatalog;
 import io.pomelo.controller.placement.GroupBudgets;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ final class ReservationRound {
   private final LayoutAdmission admission;
   private final Set<Integer> remotingTopicIds = new HashSet<>();
   private final Map<Integer, Map<Integer, Integer>> queueCountsByGroupAndTopic = new TreeMap<>();
+  private final Map<Integer, Set<Integer>> splitTopicIdsByGroupId = new HashMap<>();
   private final Map<Integer, LeaderCall> callsByGroupId = new TreeMap<>();
   private final Map<Integer, Integer> movedSubscriptionCountsByTopicId = new HashMap<>();
   private int sourceGroupId = NO_SOURCE;
@@ -55,7 +58,13 @@ final class ReservationRound {
     for (TopicMetadata topic : next.listTopicsChangedAfter(baseVersion)) {
       topic.queueRanges().stream()
           .filter(range -> range.openedVersion() > baseVersion)
-          .forEach(range -> addChildren(topic.topicId(), range));
+          .forEach(
+              range -> {
+                addChildren(topic.topicId(), range);
+                splitTopicIdsByGroupId
+                    .computeIfAbsent(range.groupId(), _ -> new TreeSet<>())
+                    .add(topic.topicId());
+              });
       if (!topic.sealedRanges().isEmpty()) {
         int endIndex = metadata.getTopic(topic.name()).getEndIndex();
         topic.sealedRanges().stream()
@@ -118,6 +127,25 @@ final class ReservationRound {
         .orElse(null);
   }
 
+  /**
+   * Returns why a group has not reserved in time. A conflict is repeated until then, because a
+   * current client resembles one of release 0.3 for a round trip after its join.
+   */
+  PomeloException createTimeoutFailure() {
+    return callsByGroupId.values().stream()
+        .filter(call -> !call.isAnswered())
+        .flatMap(call -> Stream.ofNullable(call.getLastFailure()))
+        .filter(failure -> failure.getErrorCode() == ErrorCode.SUBSCRIPTION_CONFLICT)
+        .findFirst()
+        .orElseGet(
+            () ->
+                new PomeloException(
+                    ErrorCode.OVERLOADED,
+                    "broker groups "
+                        + listAwaitedGroupIds()
+                        + " have not confirmed that they have memory for the new queues"));
+  }
+
   /** Sends the requests that are due. */
   void sendRequests(NodeRequestSender sender) {
     LeaderCall source = callsByGroupId.get(sourceGroupId);
@@ -174,7 +202,8 @@ final class ReservationRound {
                         baseVersion,
                         queueCount,
                         movedSubscriptionCountsByTopicId.getOrDefault(topicId, 0))));
-    return new ReserveQueuesRequest(reservations);
+    return new ReserveQueuesRequest(
+        reservations, List.copyOf(splitTopicIdsByGroupId.getOrDefault(groupId, Set.of())));
   }
 
   private void readResponse(int groupId, ByteBuf body) {

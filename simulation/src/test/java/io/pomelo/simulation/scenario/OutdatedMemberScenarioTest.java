@@ -4,13 +4,11 @@ import static io.pomelo.simulation.scenario.SplitTopic.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.pomelo.protocol.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** A member of release 0.3 would keep all keys of a split queue until its last call returns. */
 class OutdatedMemberScenarioTest {
   @Test
-  @ExpectedFailure(bug = "split-stalls-old-consumer-behind-hung-call", message = "raise a throwable")
   void splitIsRefusedUntilTheMemberHasLeft() {
     SplitTopic split = new SplitTopic(1);
     split.joinAsOutdatedMember(split.topic.metadata);

@@ -159,7 +159,29 @@ public final class QueueReservations {
       reserve
           .reservations()
           .forEach(reservation -> TopicLookup.checkVersion(queueTable, reservation.baseVersion()));
-      context.proposer().proposeRequest(request, CommandType.RESERVE_QUEUES, reserve);
+      reserve.splitTopicIds().forEach(this::checkMembersFollowSplit);
+      context
+          .proposer()
+          .proposeRequest(
+              request,
+              CommandType.RESERVE_QUEUES,
+              new ReserveQueuesRequest(reserve.reservations()));
+    }
+
+    /** A client of release 0.3 would keep all keys of a split queue until its last call returns. */
+    private void checkMembersFollowSplit(int topicId) {
+      TopicQueues topic = directory.findTopic(topicId);
+      for (Subscription subscription :
+          topic == null ? List.<Subscription>of() : topic.getSubscriptions()) {
+        if (!subscription.getMembers().stream().allMatch(Member::obeysKeyLeases)) {
+          throw new PomeloException(
+              ErrorCode.SUBSCRIPTION_CONFLICT,
+              "topic '%s' cannot be split while consumer group '%s' has a client of release 0.3; upgrade or stop it"
+                  .formatted(
+                      Objects.requireNonNull(queueTable.findTopicById(topicId)).name(),
+                      subscription.getId().consumerGroup()));
+        }
+      }
     }
 
     private boolean applyReserve(Command command) {
