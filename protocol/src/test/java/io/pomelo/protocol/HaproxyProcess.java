@@ -26,6 +26,11 @@ public final class HaproxyProcess implements AutoCloseable {
     return log.startsWith(prefix + "UP", log.lastIndexOf(prefix));
   }
 
+  /** Sends the signal that a reload sends to the previous process. */
+  public void startSoftStop() throws IOException {
+    new ProcessBuilder("kill", "-USR1", Long.toString(process.pid())).start().onExit().join();
+  }
+
   @Override
   public void close() {
     process.destroyForcibly().onExit().join();

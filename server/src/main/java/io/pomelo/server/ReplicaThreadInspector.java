@@ -1,12 +1,12 @@
 package io.pomelo.server;
 
 import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.inspection.SubscriptionStatus;
 import io.pomelo.protocol.node.NodeHealth;
-import io.pomelo.raft.Replica;
 import io.pomelo.server.http.NodeInspector;
 import io.pomelo.server.http.ProxyStatus;
 import io.pomelo.server.support.Futures;
@@ -36,6 +36,7 @@ final class ReplicaThreadInspector implements NodeInspector {
   private final NodeDirectory directory;
   private final Executor replicaThread;
   private final StableAddressGroups addressGroups;
+  private final ProxyCheck proxyCheck = new ProxyCheck(Clock.SYSTEM);
 
   ReplicaThreadInspector(NodeRouter router, NodeDirectory directory, Executor replicaThread) {
     this.directory = directory;
@@ -59,18 +60,8 @@ final class ReplicaThreadInspector implements NodeInspector {
                     _ ->
                         addressGroups.isServedLocally(
                             ownerNodeId, Objects.requireNonNull(router.getPlan())))
-                .map(replicas -> getProxyStatus(replicas.getBrokerReplica()))
+                .map(replicas -> proxyCheck.computeStatus(replicas, directory.getRocketMqAddress().isEmpty()))
                 .orElse(ProxyStatus.OTHER_GROUP));
-  }
-
-  private ProxyStatus getProxyStatus(Replica<?> replica) {
-    if (replica.isCutOff()) {
-      return ProxyStatus.CUT_OFF;
-    }
-    if (replica.getLog().isRecovering()) {
-      return ProxyStatus.RECOVERING;
-    }
-    return directory.getRocketMqAddress().isEmpty() ? ProxyStatus.DRAINING : ProxyStatus.SERVING;
   }
 
   @Override

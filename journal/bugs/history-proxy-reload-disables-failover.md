@@ -1,0 +1,1 @@
+# history-proxy-reload-disables-failover

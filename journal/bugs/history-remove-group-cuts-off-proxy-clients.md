@@ -1,0 +1,1 @@
+# history-remove-group-cuts-off-proxy-clients

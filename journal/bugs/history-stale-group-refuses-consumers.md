@@ -1,0 +1,1 @@
+# history-stale-group-refuses-consumers
