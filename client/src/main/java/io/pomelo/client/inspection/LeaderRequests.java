@@ -29,7 +29,9 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -238,14 +240,34 @@ public final class LeaderRequests {
   /** See {@link DescribeQueuesRequest#needsExactStart}. */
   public CompletableFuture<List<QueueDescription>> describeQueues(
       int groupId, TopicMetadata topic, String consumerGroup, boolean needsExactStart) {
-    return sendRead(
-        groupId,
-        new Call<>(
-            FrameType.DESCRIBE_QUEUES,
-            new DescribeQueuesRequest(
-                topic.topicId(), topic.layoutVersion(), consumerGroup, needsExactStart),
-            response -> DescribeQueuesResponse.decode(response).queues()),
-        List.of());
+    LongFunction<CompletableFuture<List<QueueDescription>>> sender =
+        version ->
+            sendRead(
+                groupId,
+                new Call<>(
+                    FrameType.DESCRIBE_QUEUES,
+                    new DescribeQueuesRequest(
+                        topic.topicId(), version, consumerGroup, needsExactStart),
+                    response -> DescribeQueuesResponse.decode(response).queues()),
+                List.of());
+    long requiredVersion = topic.computeRequiredVersion(groupId);
+    // The target of a move has that version before it has activated the moved queues.
+    return sender
+        .apply(requiredVersion)
+        .thenCompose(
+            queues ->
+                requiredVersion == topic.layoutVersion()
+                        || containsAllQueues(queues, topic, groupId)
+                    ? CompletableFuture.completedFuture(queues)
+                    : sender.apply(topic.layoutVersion()));
+  }
+
+  private static boolean containsAllQueues(
+      List<QueueDescription> descriptions, TopicMetadata topic, int groupId) {
+    Set<Integer> describedIds =
+        descriptions.stream().map(QueueDescription::queueId).collect(Collectors.toSet());
+    return topic.listQueues(groupId).stream()
+        .allMatch(queue -> describedIds.contains(queue.queueId()));
   }
 
   /**

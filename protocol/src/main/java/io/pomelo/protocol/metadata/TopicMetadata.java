@@ -3,6 +3,7 @@ package io.pomelo.protocol.metadata;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.Wire;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -168,6 +169,30 @@ public record TopicMetadata(
   /** Returns whether a split or a move has followed metadata version {@code knownVersion}. */
   public boolean hasQueueOpenedAfter(long knownVersion) {
     return queueRanges.stream().anyMatch(range -> range.openedVersion() > knownVersion);
+  }
+
+  /**
+   * Returns the metadata version from which group {@code groupId} has this topic and all its own
+   * queues of it. A request that demands no more is served even if the group has missed the changes
+   * of other groups' queues.
+   */
+  public long computeRequiredVersion(int groupId) {
+    if (!sealedRanges.isEmpty()) {
+      // A split or gathered sealed queue keeps its opened version.
+      return layoutVersion;
+    }
+    long firstVersion = layoutVersion;
+    long groupVersion = 0;
+    for (QueueRange range : queueRanges) {
+      firstVersion = Math.min(firstVersion, range.openedVersion());
+      if (range.groupId() == groupId) {
+        groupVersion = Math.max(groupVersion, range.openedVersion());
+      }
+    }
+    // A leader recognizes the topic ids from before a restore by the version's generation.
+    return Math.max(
+        Math.max(firstVersion, groupVersion),
+        RestoreGeneration.getFirstValue(RestoreGeneration.getGeneration(layoutVersion)));
   }
 
   /** Returns the number of open queues. */

@@ -3,11 +3,14 @@ package io.pomelo.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.AdminClient;
-import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.client.ResetPlan;
+import io.pomelo.client.ResetTarget;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.server.NodeReplicas;
 import io.pomelo.simulation.cluster.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,8 +18,6 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import io.pomelo.server.NodeReplicas;
-import io.pomelo.protocol.metadata.ClusterMetadata;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +43,6 @@ class StaleGroupScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "history-stale-group-refuses-consumers", message = "timers")
   void newMemberGetsTimersAfterASplitInAnotherGroup() {
     scenario.awaitResult(topic.startConsumer().consumer.closeAsync());
     splitQueueOfOtherGroup();
@@ -51,7 +51,6 @@ class StaleGroupScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "history-stale-group-refuses-consumers", message = "timers")
   void runningReaderGetsTimersAfterASplitInAnotherGroup() {
     List<String> bodies = new ArrayList<>();
     scenario.awaitResult(
@@ -66,21 +65,18 @@ class StaleGroupScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "history-stale-group-refuses-consumers", message = "metadata version")
-  void queueIsInspectedAfterASplitInAnotherGroup() {
-    topic.sendBodies(keys.get(STALE_GROUP_ID), List.of("first"));
-    int index = splitQueueOfOtherGroup().listQueues(STALE_GROUP_ID).getFirst().index();
+  void queuesAreDescribedAfterASplitInAnotherGroup() {
+    scenario.awaitResult(topic.startConsumer().consumer.closeAsync());
+    splitQueueOfOtherGroup();
 
-    assertThat(
-            scenario.awaitResult(
-                admin
-                    .getMessages()
-                    .findOffsetByTimeAsync(NAME, index, scenario.kernel.getWallTimeMs())))
-        .isOne();
+    ResetPlan plan =
+        scenario.awaitResult(
+            admin.getConsumerGroups().planResetAsync(NAME, NAME, new ResetTarget.Offset(0)));
+
+    assertThat(plan.queues()).hasSize(3);
   }
 
   @Test
-  @ExpectedFailure(bug = "history-stale-group-refuses-consumers", message = "timers")
   void newMemberGetsTimersOfAMoveWhosePublicationTheTargetMisses() {
     scenario.awaitResult(topic.startConsumer().consumer.closeAsync());
     partitionAtLayoutChange(
@@ -91,7 +87,6 @@ class StaleGroupScenarioTest {
 
   /** The member needs another join, which the group refuses until it has applied the split. */
   @Test
-  @ExpectedFailure(bug = "history-stale-group-refuses-consumers", message = "timers")
   void runningMemberGetsTimersAfterASplitThatTheOwnerMisses() {
     ScriptedTopic other = new ScriptedTopic(scenario, "other", 2);
     List<String> bodies = new ArrayList<>();
@@ -119,9 +114,10 @@ class StaleGroupScenarioTest {
   /** Partitions the groups when the controller commits the layout that {@code operation} causes. */
   private void partitionAtLayoutChange(ScriptedTopic changed, Supplier<Future<?>> operation) {
     Predicate<ClusterMetadata> isChanged =
-        metadata ->
-            metadata.getTopic(changed.metadata.name()).layoutVersion()
-                > changed.metadata.layoutVersion();
+        metadata -> {
+          TopicMetadata current = metadata.findTopic(changed.metadata.name());
+          return current != null && current.layoutVersion() > changed.metadata.layoutVersion();
+        };
     scenario.observeBrokers(
         (machine, _) ->
             machine
@@ -138,7 +134,9 @@ class StaleGroupScenarioTest {
     assertThat(stale.getVersion())
         .as("metadata version of the partitioned group")
         .isLessThan(
-            scenario.awaitResult(admin.describeTopicAsync(changed.metadata.name())).layoutVersion());
+            scenario
+                .awaitResult(admin.describeTopicAsync(changed.metadata.name()))
+                .layoutVersion());
   }
 
   private void startPartition() {

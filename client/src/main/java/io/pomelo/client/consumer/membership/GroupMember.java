@@ -62,6 +62,7 @@ public final class GroupMember implements MessageSource, NodeListener {
   private final ReplicaSelector replicas;
   private final Deadline lease;
   private final Deadline nextRequest;
+  private final Deadline nextRenewal;
   private final HandlerDispatcher dispatcher;
   private final TopicSet topics;
   private @Nullable GroupMembership membership;
@@ -86,6 +87,9 @@ public final class GroupMember implements MessageSource, NodeListener {
 
   private long joinedVersion;
 
+  /** Whether the last request needed metadata that the leader has not applied. */
+  private boolean isLeaderStale;
+
   public GroupMember(ConsumerContext context, SourceSet sourceSet, int groupId) {
     this.context = context;
     this.sourceSet = sourceSet;
@@ -96,6 +100,7 @@ public final class GroupMember implements MessageSource, NodeListener {
     this.replicas = new ReplicaSelector(context, groupId);
     this.lease = new Deadline(context.getClock());
     this.nextRequest = new Deadline(context.getClock());
+    this.nextRenewal = new Deadline(context.getClock());
     this.dispatcher =
         new HandlerDispatcher(
             context, sourceSet, queues, lease, replicas, this::getMembershipId, this::returnCredit);
@@ -203,12 +208,22 @@ public final class GroupMember implements MessageSource, NodeListener {
     }
     awaitsLayout = false;
     nextRequest.setAfter(HEARTBEAT_INTERVAL);
-    if ((membership == null || joinedVersion < newQueuesVersion)
-        && !topics.listTopics().isEmpty()) {
+    // A leader that cannot reach the controller refuses the join, but serves the present queues.
+    boolean needsHeartbeat = membership != null && isLeaderStale && nextRenewal.hasPassed();
+    isLeaderStale = false;
+    if (needsJoin() && !needsHeartbeat) {
       sendJoin();
     } else if (membership != null) {
+      if (needsJoin()) {
+        nextRequest.setAfter(Duration.ZERO);
+      }
       sendLeaseRequest(FrameType.HEARTBEAT, membership.createHeartbeat());
     }
+  }
+
+  private boolean needsJoin() {
+    return (membership == null || joinedVersion < newQueuesVersion)
+        && !topics.listTopics().isEmpty();
   }
 
   private void sendJoin() {
@@ -249,7 +264,7 @@ public final class GroupMember implements MessageSource, NodeListener {
         context.options().consumerGroup(),
         context.memberId(),
         Stream.concat(joinedTopics.stream(), otherTopics.stream())
-            .mapToLong(topic -> topic.metadata().layoutVersion())
+            .mapToLong(topic -> topic.metadata().computeRequiredVersion(queues.getGroupId()))
             .max()
             .orElseThrow(),
         startPosition,
@@ -267,7 +282,7 @@ public final class GroupMember implements MessageSource, NodeListener {
    */
   private void sendLeaseRequest(FrameType type, Encodable body) {
     long sentAtNanos = context.getClock().getMonotonicNanos();
-    long sentVersion = newQueuesVersion;
+    long sentVersion = type == FrameType.JOIN_GROUP ? newQueuesVersion : joinedVersion;
     sendRequest(
         type,
         body,
@@ -326,6 +341,7 @@ public final class GroupMember implements MessageSource, NodeListener {
       update.deletedTopicIds().forEach(topics::removeTopic);
     }
     lease.setAt(sentAtNanos + TimeUnit.MILLISECONDS.toNanos(update.leaseMs()));
+    nextRenewal.setAt(sentAtNanos + HEARTBEAT_INTERVAL.toNanos());
     dispatcher.resumeFifos();
     membership.poll();
   }
@@ -336,6 +352,7 @@ public final class GroupMember implements MessageSource, NodeListener {
       return;
     }
     requestInFlight = false;
+    isLeaderStale = failure.getErrorCode() == ErrorCode.METADATA_STALE;
     nextRequest.setAfter(failure.getRetryDelay(failureCount++, context.getRuntime().getRandom()));
     if (failure.getErrorCode() == ErrorCode.UNKNOWN_MEMBER) {
       discardMembership();

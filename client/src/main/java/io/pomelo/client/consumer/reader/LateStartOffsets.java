@@ -42,7 +42,7 @@ final class LateStartOffsets {
     FindStartOffsetsRequest request =
         new FindStartOffsetsRequest(
             topic.topicId(),
-            topic.layoutVersion(),
+            topic.computeRequiredVersion(groupId),
             context.startTime().getMsSinceCall() + delayMarginMs);
     context
         .cluster()

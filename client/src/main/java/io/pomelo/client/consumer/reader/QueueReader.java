@@ -214,7 +214,10 @@ public final class QueueReader implements MessageSource {
 
   private void describeQueues(SubscribedTopic topic) {
     DescribeQueuesRequest request =
-        new DescribeQueuesRequest(topic.metadata().topicId(), topic.metadata().layoutVersion(), "");
+        new DescribeQueuesRequest(
+            topic.metadata().topicId(),
+            topic.metadata().computeRequiredVersion(queues.getGroupId()),
+            "");
     describeCount++;
     replicas.sendRequest(
         new Call<>(FrameType.DESCRIBE_QUEUES, request, DescribeQueuesResponse::decode),
