@@ -27,6 +27,10 @@ final class HaproxyConfig {
             """
       # Written by pomelo from the nodes' configuration files. Reload HAProxy when it changes.
 
+      global
+        # After a reload, the previous process checks no node, so it must keep no connection.
+        hard-stop-after 1s
+
       defaults
         mode tcp
         timeout connect 1s

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.HaproxyProcess;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Setting;
@@ -26,7 +25,6 @@ class HaproxyReloadTest {
 
   /** The previous process runs no health checks, so it would not close a paused node's sockets. */
   @Test
-  @ExpectedFailure(bug = "history-proxy-reload-disables-failover", message = "Read timed out")
   void previousProcessKeepsNoConnectionAfterAReload(@TempDir Path path) throws IOException {
     int basePort = FreePorts.findBasePort(15);
     ClusterDirectory directory = new ClusterDirectory(path);
@@ -35,12 +33,15 @@ class HaproxyReloadTest {
             .createNodeSettings(
                 new Settings().set(Setting.ROCKETMQ_PROXY, "127.0.0.1:" + (basePort + 12)), null));
     NodeConfig node = directory.readConfigs().getFirst();
-    HttpServer checks = HttpServer.create(Objects.requireNonNull(node.httpAddress()).resolveAddress(), 0);
-    checks.createContext("/", exchange -> {
-      try (exchange) {
-        exchange.sendResponseHeaders(200, -1);
-      }
-    });
+    HttpServer checks =
+        HttpServer.create(Objects.requireNonNull(node.httpAddress()).resolveAddress(), 0);
+    checks.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, -1);
+          }
+        });
     checks.start();
     try (ServerSocket listener = new ServerSocket()) {
       listener.bind(node.rocketMqAddress().resolveAddress());
