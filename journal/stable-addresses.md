@@ -14,6 +14,8 @@ and [gRPC](bugs/grpc-simple-consumer-waits-for-silent-node.md) consumers. A dead
 | A node's return | The proxy closes the substitute's connections. Otherwise members that connect later would see another member list at the same address |
 | A stopping node | It answers 404, so it keeps its connections and gets no new ones |
 | A replacement, an added group | The check names the address's node, and any node of another group fails it. Clients before 4.9.5 name no broker, and would read that group's queues. With a spare, the file lists all nodes for each address, since a replaced node can join any group; `add-group` rewrites it. A replaced node's address stays with its former group |
+| A removed group | Its nodes [keep passing](bugs/history-remove-group-cuts-off-proxy-clients.md), and forward |
+| A reload | It [closes all connections](bugs/history-proxy-reload-disables-failover.md) |
 | A transaction, a timer, a lock, a reset, a move | As after any reconnection: their state is in the log |
 | A full disk | The node still forwards, so it passes |
 | Mixed versions | Each node reports its own address, so nodes change one at a time |

@@ -36,13 +36,14 @@ final class ReplicaThreadInspector implements NodeInspector {
   private final NodeDirectory directory;
   private final Executor replicaThread;
   private final StableAddressGroups addressGroups;
-  private final ProxyCheck proxyCheck = new ProxyCheck(Clock.SYSTEM);
+  private final ProxyCheck proxyCheck;
 
   ReplicaThreadInspector(NodeRouter router, NodeDirectory directory, Executor replicaThread) {
     this.directory = directory;
     this.router = router;
     this.replicaThread = replicaThread;
     addressGroups = new StableAddressGroups(directory.getDescriptor().nodeId());
+    proxyCheck = new ProxyCheck(Clock.SYSTEM, directory.getDescriptor().groupId());
   }
 
   @Override
@@ -60,7 +61,10 @@ final class ReplicaThreadInspector implements NodeInspector {
                     _ ->
                         addressGroups.isServedLocally(
                             ownerNodeId, Objects.requireNonNull(router.getPlan())))
-                .map(replicas -> proxyCheck.computeStatus(replicas, directory.getRocketMqAddress().isEmpty()))
+                .map(
+                    replicas ->
+                        proxyCheck.computeStatus(
+                            replicas, directory.getRocketMqAddress().isEmpty()))
                 .orElse(ProxyStatus.OTHER_GROUP));
   }
 

@@ -24,17 +24,23 @@ final class StableAddressGroups {
   /** Returns whether the local node may serve the address of node {@code ownerNodeId}. */
   boolean isServedLocally(int ownerNodeId, BootstrapPlan plan) {
     NodeMetadata local = plan.topology().findNode(localNodeId);
-    NodeMetadata owner = plan.topology().findNode(ownerNodeId);
+    int localGroupId = findLastGroupId(localNodeId, plan);
+    boolean isSameGroup =
+        findLastGroupId(ownerNodeId, plan) == localGroupId && localGroupId != NodeMetadata.NO_GROUP;
     if (local == null) {
       // The nodes of a removed group serve the clients whose routes still name them.
-      return owner == null;
+      return ownerNodeId == localNodeId
+          || (isSameGroup && plan.topology().findNode(ownerNodeId) == null);
     }
-    if (owner != null && owner.hasGroup()) {
-      groupIdsByNodeId.put(ownerNodeId, owner.groupId());
+    return local.hasGroup() && isSameGroup;
+  }
+
+  private int findLastGroupId(int nodeId, BootstrapPlan plan) {
+    NodeMetadata node = plan.topology().findNode(nodeId);
+    if (node != null && node.hasGroup()) {
+      groupIdsByNodeId.put(nodeId, node.groupId());
     }
-    return local.hasGroup()
-        && local.groupId()
-            == groupIdsByNodeId.getOrDefault(ownerNodeId, findFoundingGroupId(ownerNodeId, plan));
+    return groupIdsByNodeId.getOrDefault(nodeId, findFoundingGroupId(nodeId, plan));
   }
 
   private static int findFoundingGroupId(int nodeId, BootstrapPlan plan) {

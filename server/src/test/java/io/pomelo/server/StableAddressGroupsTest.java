@@ -49,6 +49,17 @@ class StableAddressGroupsTest {
     assertServingGroup(6, createPlan(0, 0, 0, 1, 1, 1), 1);
   }
 
+  @Test
+  void removedGroupServesOnlyItsOwnAddresses() {
+    assertServingGroup(6, createPlan(0, 0, 0, 1, 1, 1, 0), 0);
+
+    BootstrapPlan withoutGroup1AndNode6 = createPlan(0, 0, 0);
+
+    assertServingGroup(3, withoutGroup1AndNode6, 1);
+    assertServingGroup(4, withoutGroup1AndNode6, 1);
+    assertServingGroup(6, withoutGroup1AndNode6, 0);
+  }
+
   private void assertServingGroup(int ownerNodeId, BootstrapPlan plan, int expectedGroupId) {
     assertThat(memberOfGroup0.isServedLocally(ownerNodeId, plan)).isEqualTo(expectedGroupId == 0);
     assertThat(memberOfGroup1.isServedLocally(ownerNodeId, plan)).isEqualTo(expectedGroupId == 1);

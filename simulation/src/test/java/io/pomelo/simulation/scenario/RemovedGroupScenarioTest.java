@@ -3,7 +3,6 @@ package io.pomelo.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.connector.cluster.BrokerNames;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.ResolvePullRequest.ConsumerKind;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.rocketmq.remoting.RequestCode;
@@ -29,7 +28,6 @@ class RemovedGroupScenarioTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  @ExpectedFailure(bug = "history-remove-group-cuts-off-proxy-clients", message = "CUT_OFF")
   void nodesPassEveryProxyCheckDuringAndAfterTheRemoval(long seed) {
     RemotingTopic topic = new RemotingTopic(seed, 2);
     List<Machine> nodes = listNodes(topic);
@@ -116,7 +114,7 @@ class RemovedGroupScenarioTest {
 
   private ProxyStatus checkNode(Machine node, boolean isStopping) {
     return checksByNode
-        .computeIfAbsent(node, _ -> new ProxyCheck(node.getClock()))
+        .computeIfAbsent(node, _ -> new ProxyCheck(node.getClock(), REMOVED_GROUP_ID))
         .computeStatus(node.findReplicas().orElseThrow(), isStopping);
   }
 }
