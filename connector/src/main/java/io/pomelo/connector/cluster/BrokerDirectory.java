@@ -59,6 +59,8 @@ public final class BrokerDirectory {
 
   private final Map<Integer, String> addressesByNodeId = new HashMap<>();
   private final Map<Integer, Long> silentSinceNanosByNodeId = new HashMap<>();
+  private boolean hasProbeSucceeded;
+  private boolean hasReachedCluster;
 
   public BrokerDirectory(Gateway gateway) {
     this.gateway = gateway;
@@ -109,6 +111,15 @@ public final class BrokerDirectory {
         snapshot.addresses(),
         snapshot.hostsByAddress(),
         gateway.getMonotonicNanos());
+  }
+
+  /**
+   * Returns whether only this node has ever answered a probe, and always without a leader. The
+   * cluster may then have replaced all nodes that it knows. On a busy machine, all of the first
+   * probes can time out, which does not count.
+   */
+  public boolean isIsolatedSinceStart() {
+    return hasProbeSucceeded && !hasReachedCluster;
   }
 
   /** Returns the group's nodes that this node can reach, by broker id. */
@@ -207,6 +218,11 @@ public final class BrokerDirectory {
     return addresses;
   }
 
+  private boolean isClusterContact(NodeStatus status) {
+    return status.node().nodeId() != gateway.getNodeId()
+        || (status.broker() != null && status.broker().leaderId() >= 0);
+  }
+
   /** Returns -1 unless the node claims to lead. */
   private static long getLeaderTerm(NodeStatus status) {
     ReplicaSummary replica = Objects.requireNonNull(status.broker());
@@ -229,6 +245,8 @@ public final class BrokerDirectory {
       List<NodeStatus> statuses,
       Map<Integer, ClientHosts> hostsByNodeId) {
     List<String> silentAddresses = updateSilentNodes(nodes, statuses);
+    hasProbeSucceeded |= !statuses.isEmpty();
+    hasReachedCluster |= statuses.stream().anyMatch(this::isClusterContact);
     statuses.removeIf(status -> status.broker() == null || status.rocketMqAddress().isEmpty());
     statuses.sort(
         Comparator.comparingLong(BrokerDirectory::getLeaderTerm)

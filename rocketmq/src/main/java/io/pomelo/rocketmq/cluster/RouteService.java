@@ -6,6 +6,7 @@ import io.pomelo.connector.cluster.BrokerNames;
 import io.pomelo.connector.cluster.BrokerSubstitutions;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.RetryTopicWait;
+import io.pomelo.connector.request.RefusalException;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.AnnouncedQueues;
 import io.pomelo.protocol.metadata.ClusterMetadata;
@@ -85,13 +86,26 @@ public final class RouteService {
         RequestCode.GET_ROUTEINFO_BY_TOPIC,
         request ->
             loadRoute(
-                request.getTopic(),
-                request.getConnection(),
-                request.getHeader().version() >= RemotingHeader.VERSION_4_9_5));
+                    request.getTopic(),
+                    request.getConnection(),
+                    request.getHeader().version() >= RemotingHeader.VERSION_4_9_5)
+                .thenApply(route -> checkClusterContact(route, request.getConnection())));
     dispatcher.registerHandler(
         RequestCode.GET_BROKER_CLUSTER_INFO,
         request -> describeCluster(request.getConnection().getRemoteAddress()));
     dispatcher.registerSynchronousHandler(RequestCode.GET_BROKER_RUNTIME_INFO, _ -> describeNode());
+  }
+
+  /** A client keeps a name server that answers, even with an error, until the connection closes. */
+  private RemotingResponse checkClusterContact(
+      RemotingResponse route, RemotingConnection connection) {
+    if (brokers.isIsolatedSinceStart()) {
+      connection.close();
+      throw new RefusalException(
+          RefusalException.Reason.UNAVAILABLE,
+          "node " + gateway.getNodeId() + " has reached no other node since its start");
+    }
+    return route;
   }
 
   private CompletableFuture<RemotingResponse> loadRoute(

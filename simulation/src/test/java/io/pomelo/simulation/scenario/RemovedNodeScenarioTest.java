@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.SendResult;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
@@ -64,9 +63,6 @@ class RemovedNodeScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "removed-name-server-stalls-producers",
-      message = "(?s)route from the removed node.*brokerAddrs")
   void removedNodeThatReachesNoNodeRoutesNoProducerToItself() {
     assertRouteOmitsRemovedNode(/* isPartitioned= */ true);
   }
