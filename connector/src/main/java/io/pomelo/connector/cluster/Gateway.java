@@ -66,7 +66,7 @@ public final class Gateway {
     this.groupId = groupId;
     this.storeHost = storeHost;
     metadataCache = cluster.getMetadataCache();
-    queues = new QueueNames(metadataCache, groupId);
+    queues = new QueueNames(metadataCache, groupId, cluster.getRuntime().getClock());
     clock = new MedianWallClock(cluster.getRuntime().getClock());
     cluster.setClock(clock);
     clockPoller = new ClockPoller(this, clock);

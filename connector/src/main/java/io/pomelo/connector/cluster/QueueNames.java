@@ -2,13 +2,16 @@ package io.pomelo.connector.cluster;
 
 import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.connector.request.RefusalException;
+import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * topic name throws TOPIC_NOT_FOUND if that lacks the topic.
  */
 public final class QueueNames {
+  /** Four times the default interval of route queries. */
+  private static final long MAX_ROUTE_AGE_NANOS = TimeUnit.MINUTES.toNanos(2);
+
   /**
    * @param routedHomeIds the brokers that a route of any age can lead to this node; at least one
    */
@@ -27,12 +33,18 @@ public final class QueueNames {
 
   private final MetadataCache metadataCache;
   private final int groupId;
+  private final Clock clock;
+
+  /** When the cached metadata last gave each broker this node's group. */
+  private final Map<Integer, Long> servedNanosByHomeId = new HashMap<>();
+
   private final Map<String, TopicEntry> entriesByName = new HashMap<>();
   private ClusterMetadata metadata = ClusterMetadata.EMPTY;
   private @Nullable List<Integer> ownerGroupIds;
   private @Nullable BrokerSubstitutions substitutions;
 
-  QueueNames(MetadataCache metadataCache, int groupId) {
+  QueueNames(MetadataCache metadataCache, int groupId, Clock clock) {
+    this.clock = clock;
     this.metadataCache = metadataCache;
     this.groupId = groupId;
   }
@@ -76,7 +88,25 @@ public final class QueueNames {
 
   /** Returns the topic on each broker whose route leads to this node; at least one. */
   public List<LocalTopic> listServedTopics(String name) {
-    return getEntry(name).servedHomeIds().stream().map(homeId -> getTopic(name, homeId)).toList();
+    return listServedHomeIds(name).stream().map(homeId -> getTopic(name, homeId)).toList();
+  }
+
+  /** Returns the home groups of {@link #listServedTopics}. */
+  public List<Integer> listServedHomeIds(String name) {
+    return getEntry(name).servedHomeIds();
+  }
+
+  /**
+   * Like {@link #listServedHomeIds}, with the brokers that a client's older route can have here.
+   */
+  public List<Integer> listRecentlyServedHomeIds(String name) {
+    TopicEntry entry = getEntry(name);
+    long nowNanos = clock.getMonotonicNanos();
+    servedNanosByHomeId.values().removeIf(timeNanos -> nowNanos - timeNanos > MAX_ROUTE_AGE_NANOS);
+    return listHomeIds(
+        entry.topic(),
+        homeId ->
+            entry.servedHomeIds().contains(homeId) || servedNanosByHomeId.containsKey(homeId));
   }
 
   /**
@@ -115,9 +145,19 @@ public final class QueueNames {
   /** An applied move changes the metadata without changing its version. */
   void discardOutdatedEntries() {
     if (!isSameInstance(metadata, metadataCache.getMetadata())) {
+      recordServedBrokers();
       metadata = metadataCache.getMetadata();
       discardEntries();
     }
+  }
+
+  private void recordServedBrokers() {
+    metadata.getShards().shards().stream()
+        .flatMap(
+            shard -> Stream.concat(Stream.of(shard.groupId()), shard.formerGroupIds().stream()))
+        .distinct()
+        .filter(homeId -> BrokerNames.selectServingGroup(metadata, homeId) == groupId)
+        .forEach(homeId -> servedNanosByHomeId.put(homeId, clock.getMonotonicNanos()));
   }
 
   void discardEntries() {

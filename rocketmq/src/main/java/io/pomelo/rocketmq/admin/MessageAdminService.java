@@ -16,11 +16,13 @@ public final class MessageAdminService {
   private final Gateway gateway;
   private final MessageReader reader;
   private final OffsetTables tables;
+  private final SearchScopes scopes;
 
   public MessageAdminService(Gateway gateway, MessageReader reader) {
     this.gateway = gateway;
     this.reader = reader;
     tables = new OffsetTables(gateway, reader);
+    scopes = new SearchScopes(gateway);
   }
 
   public void registerHandlers(RequestDispatcher dispatcher) {
@@ -36,7 +38,12 @@ public final class MessageAdminService {
         RequestCode.QUERY_MESSAGE,
         request -> {
           KeySearch search = new KeySearch(gateway, reader, request);
-          return search.searchQueues(() -> tables.readRows(request.getTopic(), ""));
+          return scopes
+              .selectHomeIds(request)
+              .thenCompose(
+                  homeIds ->
+                      search.searchQueues(
+                          () -> tables.readBrokerRows(request.getTopic(), homeIds)));
         });
   }
 

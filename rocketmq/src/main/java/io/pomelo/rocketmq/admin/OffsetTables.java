@@ -42,16 +42,26 @@ final class OffsetTables {
    * group} may be empty.
    */
   CompletableFuture<List<Row>> readRows(String topic, String group) {
-    return readRows(topic, group, /* needsExactStart= */ false);
+    return readRows(
+        topic, gateway.getQueues()::listServedHomeIds, group, /* needsExactStart= */ false);
   }
 
   /** Like {@link #readRows}, for statistics: no expired message follows a row's start offset. */
   CompletableFuture<List<Row>> readExactRows(String topic, String group) {
-    return readRows(topic, group, /* needsExactStart= */ true);
+    return readRows(
+        topic, gateway.getQueues()::listServedHomeIds, group, /* needsExactStart= */ true);
+  }
+
+  /** Like {@link #readRows}, for the brokers of {@code homeIds}, and without a group. */
+  CompletableFuture<List<Row>> readBrokerRows(String topic, List<Integer> homeIds) {
+    return readRows(topic, _ -> homeIds, "", /* needsExactStart= */ false);
   }
 
   private CompletableFuture<List<Row>> readRows(
-      String topic, String group, boolean needsExactStart) {
+      String topic,
+      Function<String, List<Integer>> homeSelector,
+      String group,
+      boolean needsExactStart) {
     List<Row> rows = new ArrayList<>();
     return gateway
         .loadMetadataWithTopic(topic)
@@ -60,7 +70,8 @@ final class OffsetTables {
                 gateway
                     .getOwners()
                     .sendToOwners(
-                        gateway.getQueues().listServedTopics(topic).stream()
+                        homeSelector.apply(topic).stream()
+                            .map(homeId -> gateway.getQueues().getTopic(topic, homeId))
                             .flatMap(served -> served.getQueues().stream())
                             .toList(),
                         Function.identity(),
