@@ -2,6 +2,7 @@ package io.pomelo.grpctests.latest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.client.AdminClient;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
@@ -10,6 +11,7 @@ import io.pomelo.client.cluster.MessageId;
 import io.pomelo.grpctests.GrpcTarget;
 import io.pomelo.grpctests.StockClients;
 import io.pomelo.protocol.HaproxyProcess;
+import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
@@ -70,8 +72,10 @@ class StableAddressTest {
   private LocalCluster cluster;
   private HaproxyProcess haproxy;
   private GroupPartitionProxy links;
+  private AdminClient admin;
   private Producer producer;
   private String topic;
+  private Duration timerDelay = Duration.ZERO;
   private volatile boolean isClosing;
 
   @AfterEach
@@ -123,6 +127,30 @@ class StableAddressTest {
     awaitTimers("during", keys);
   }
 
+  /**
+   * The simple consumer changes its node after each timer, so it waits for a timer of each queue at
+   * each node.
+   */
+  @Test
+  void consumersLeaveTheRunningNodesOfARemovedGroup() throws Exception {
+    startCluster(2);
+    startConsumers(List.of(0, 3));
+    List<String> keysOfGroup0 = listKeysOfGroup0();
+    String keyOfGroup1 =
+        listKeys().stream().filter(key -> !keysOfGroup0.contains(key)).findFirst().orElseThrow();
+
+    admin.getGrowth().setGroupStatus(1, GroupStatus.DRAINING);
+    StockClients.awaitAssertion(
+        () -> assertThat(admin.describeCluster().getTopology().findGroup(1)).isNull());
+
+    // A node keeps asking for another's messages for 1.5 s after the last one.
+    timerDelay = Duration.ofSeconds(3);
+    for (String key : List.of(keysOfGroup0.getFirst(), keyOfGroup1)) {
+      awaitTimers("first after", List.of(key));
+      awaitTimers("second after", List.of(key));
+    }
+  }
+
   private void startCluster(int groupCount) throws Exception {
     cluster =
         GrpcTarget.buildCluster(directory)
@@ -147,7 +175,8 @@ class StableAddressTest {
                     .collect(Collectors.joining(";"))));
     topic = clients.topic;
     PomeloClient client = addResource(PomeloClient.builder().servers(cluster.getServers()).build());
-    client.newAdminClient().createTopic(topic, 2);
+    admin = client.newAdminClient();
+    admin.createTopic(topic, 2);
     producer = addResource(client.newProducer());
     clients.startPushConsumer(
         List.of(topic),
@@ -219,7 +248,11 @@ class StableAddressTest {
 
   private SendResult sendTimer(String phase, String key) {
     return producer.send(
-        Message.builder(topic).key(key).body(phase + key).deliverAt(Instant.now()).build());
+        Message.builder(topic)
+            .key(key)
+            .body(phase + key)
+            .deliverAt(Instant.now().plus(timerDelay))
+            .build());
   }
 
   private void awaitTimers(String phase) {

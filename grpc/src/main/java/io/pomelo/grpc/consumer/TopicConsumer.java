@@ -58,11 +58,20 @@ final class TopicConsumer {
   /** Other nodes can take the offers once one has waited this long, or no client has polled. */
   private static final long LENDING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** A client's last poll, which was waiting at {@code timeNanos}. */
+  /**
+   * A client's last poll, which was waiting at {@code timeNanos}.
+   *
+   * @param isRedirected see {@link #isRedirected}
+   */
   private record LastPoll(
-      GrpcClient client, GrpcConnection connection, boolean expectsPingAnswers, long timeNanos) {
+      GrpcClient client,
+      GrpcConnection connection,
+      boolean expectsPingAnswers,
+      boolean isRedirected,
+      long timeNanos) {
     boolean isClientPresent(long nowNanos) {
-      return connection.isOpen()
+      return !isRedirected
+          && connection.isOpen()
           && !client.isTerminated()
           && (!expectsPingAnswers
               || connection.getProbe().getSilenceNanos(nowNanos) < ABSENCE_NANOS);
@@ -165,6 +174,10 @@ final class TopicConsumer {
   }
 
   void addPoll(Poll poll) {
+    if (member == null && isRedirected(poll)) {
+      poll.sendMessages(List.of());
+      return;
+    }
     if (!filter.isEquivalentTo(poll.filter()) && !tryChangeFilter(poll)) {
       return;
     }
@@ -238,6 +251,14 @@ final class TopicConsumer {
     List.copyOf(deferredPolls).forEach(poll -> poll.sendMessages(List.of()));
   }
 
+  /**
+   * Returns whether the client must get its messages from its other nodes. They neither announce
+   * their offers to a removed node nor have its address to borrow from it.
+   */
+  private boolean isRedirected(Poll poll) {
+    return poll.isOneOfGroups() && gateway.getMetadata().findNode(gateway.getNodeId()) == null;
+  }
+
   /** Another node may reach that group, so a client that polls others too must not wait here. */
   private boolean hasSilentGroup() {
     TopicMetadata topic = gateway.getMetadata().findTopic(name.topic());
@@ -262,7 +283,11 @@ final class TopicConsumer {
     lastDemandNanos = nowNanos;
     LastPoll last =
         new LastPoll(
-            poll.client(), poll.call().getConnection(), poll.expectsPingAnswers(), nowNanos);
+            poll.client(),
+            poll.call().getConnection(),
+            poll.expectsPingAnswers(),
+            isRedirected(poll),
+            nowNanos);
     lastPollsByClient.put(poll.client(), last);
     if (poll.isAutoRenewed()) {
       last.connection().getProbe().sendPingIfDue(nowNanos);

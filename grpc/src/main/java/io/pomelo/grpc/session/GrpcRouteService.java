@@ -97,7 +97,7 @@ public final class GrpcRouteService {
    */
   private List<MessageQueue> createReadableQueues(
       Resource topic, Endpoints endpoints, List<MessageType> types) {
-    MessageQueue queue = createQueue(topic, endpoints, 0, Permission.READ, types);
+    MessageQueue queue = createQueue(topic, omitRemovedNodes(endpoints), 0, Permission.READ, types);
     Map<Integer, List<Address>> addressesByGroupId = new TreeMap<>();
     for (Address address : endpoints.getAddressesList()) {
       findGroupId(address)
@@ -123,9 +123,28 @@ public final class GrpcRouteService {
         .toList();
   }
 
-  private Optional<Integer> findGroupId(Address address) {
+  /** A removed node that still runs cannot borrow the other nodes' messages. */
+  private Endpoints omitRemovedNodes(Endpoints endpoints) {
+    List<Address> addresses =
+        endpoints.getAddressesList().stream()
+            .filter(
+                address ->
+                    findNodeId(address)
+                        .map(nodeId -> gateway.getMetadata().findNode(nodeId) != null)
+                        .orElse(true))
+            .toList();
+    return addresses.isEmpty()
+        ? endpoints
+        : endpoints.toBuilder().clearAddresses().addAllAddresses(addresses).build();
+  }
+
+  private Optional<Integer> findNodeId(Address address) {
     return Optional.ofNullable(proxy)
-        .flatMap(addresses -> addresses.findNodeId(address.getHost(), address.getPort()))
+        .flatMap(addresses -> addresses.findNodeId(address.getHost(), address.getPort()));
+  }
+
+  private Optional<Integer> findGroupId(Address address) {
+    return findNodeId(address)
         .map(gateway.getMetadata().getTopology()::findNode)
         .map(NodeMetadata::groupId)
         .filter(groupId -> groupId >= 0);
