@@ -4,7 +4,7 @@
 
 The topology decided which replica counted. Five bugs followed, among them an [erased last copy](bugs/core-replacement-erases-abandoned-entries.md).
 
-**Invariant.** No broker log is erased before it is compared with the surviving ones, and a released replica never votes again.
+**Invariant.** No log is erased before it is compared with the surviving ones, and a released replica never votes again.
 
 ## Decision
 
@@ -27,7 +27,6 @@ the term boundaries and stored prefixes that replicas already exchange to detect
 
 ## Limits
 
-- The controller replica of a replaced node is erased without a comparison. Broker groups hold the published metadata.
-- The replica of a drained group is erased without one, unless its process has already found a divergence: no member is left.
+- A controller replica [is compared too](bugs/release-erases-uncompared-replicas.md), unless the topology still lists it. The replica of a drained group is kept, since no member is left.
 - A replaced node that still runs 0.4.0 erases itself as before.
 - The random seeds combine spares with rollbacks and damaged files. Promotions beside spares are in `ReleaseScenarioTest`.

@@ -5,5 +5,5 @@
 - **Cause:** A starting node asked only the members of its own log for what it had stored, and ignored the successor's campaign meanwhile. After that second, its own election raced with the successor's list.
 - **Fix:** It asks an unknown candidate during the startup check too.
 - **Test:** `ForgottenStateTest#nodeRolledBackToBeforeAReplacementElectsNoLeaderWithTheFormerVoter`.
-- **Limit:** If the successor is down too, only a [witness outside the group](../rollback-witnesses.md) can tell. The race remains if the node starts within 0.2 s of the leader's silent failure, since the successor may then campaign too late; a first version of the test did so, and 9 of 100 seeds still failed.
+- **Limit:** If the successor is down too, only a [witness outside the group](../rollback-witnesses.md) can tell: the two disks are then those of a group in which only the leader has failed. `ForgottenStateTest` shows that a witness suffices, and has an [expected failure](rollback-without-witness-loses-entries.md) without one. The race remains if the node starts within 0.2 s of the leader's silent failure, since the successor may then campaign too late; a first version of the test did so, and 9 of 100 seeds still failed.
   By reading, it also remains if the leader's node has returned on an empty disk, because its answer ends the check early.

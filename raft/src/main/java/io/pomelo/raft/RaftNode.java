@@ -88,11 +88,11 @@ final class RaftNode implements RoleTransitions {
     restoreDetector =
         new RestoreDetector(
             context, log, persistentState, group, positions, messenger, this, witnessedCommits);
-    divergenceDetector =
-        new DivergenceDetector(
-            context, log, persistentState, group, witnessedCommits, restoreDetector);
     logComparison =
         new LogComparison(context, log, persistentState, group, witnessedCommits, restoreDetector);
+    divergenceDetector =
+        new DivergenceDetector(
+            context, log, persistentState, group, witnessedCommits, logComparison);
     supersededNodes = new SupersededNodeDetector(context, persistentState, group);
     voteHandler =
         new VoteHandler(

@@ -78,9 +78,7 @@ final class ReplicaDiagnosis {
     divergenceDetector
         .describeDivergences()
         .forEach(description -> addIssue(HealthCause.LOG_DIVERGED, description));
-    logComparison
-        .describeDivergence()
-        .ifPresent(description -> addIssue(HealthCause.LOG_DIVERGED, description));
+    logComparison.findHealthIssue().ifPresent(issues::add);
     supersededNodes
         .describeNodes()
         .forEach(description -> addIssue(HealthCause.LOG_DIVERGED, description));

@@ -2,6 +2,8 @@ package io.pomelo.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.message.VoteRequest;
 import io.pomelo.raft.message.VoteResponse;
@@ -43,6 +45,40 @@ class ForgottenStateTest extends ThreeNodeTestBase {
     fixture.assertNoLeaderFor(5000);
     leader.start();
     fixture.assertConvergence(members);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void witnessKeepsTheFormerVoterFromElectingALeaderWhileTheSuccessorIsDown(long seed)
+      throws IOException {
+    List<SimulatedNode<CheckedMachine>> members = rollBackToBeforeReplacement(seed);
+    CommitPoint commit = members.getLast().getReplica().getStoredCommit();
+    members.getLast().kill();
+    group.runFor(100);
+
+    follower.start();
+    otherFollower.start();
+    (seed % 2 == 0 ? follower : otherFollower)
+        .getReplica()
+        .recordWitnessedCommit(commit, "the test");
+
+    fixture.assertNoLeaderFor(5000);
+    leader.start();
+    members.getLast().start();
+    fixture.assertConvergence(members);
+  }
+
+  /** The two disks are those of a group in which only the leader has failed. */
+  @Test
+  @ExpectedFailure(bug = "rollback-without-witness-loses-entries", message = "no node leads")
+  void formerVoterElectsNoLeaderWithoutTheSuccessorOrAWitness() throws IOException {
+    rollBackToBeforeReplacement(/* seed= */ 1).getLast().kill();
+    group.runFor(100);
+
+    follower.start();
+    otherFollower.start();
+
+    fixture.assertNoLeaderFor(5000);
   }
 
   /** Returns the members, of which the leader and the follower are down. */

@@ -2,10 +2,12 @@ package io.pomelo.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.raft.message.HistoryUpdate;
 import io.pomelo.raft.message.VoteRequest;
 import io.pomelo.raft.message.VoteResponse;
 import io.pomelo.raft.simulation.SimulatedNode;
@@ -178,6 +180,44 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
     assertThat(otherFollower.getStatus().term()).isEqualTo(lostCommit.term());
 
     assertOldLeaderKeepsLogAfterPrefixDeletion();
+  }
+
+  /** Only this checksum tells apart two leaders that began one term at the same position. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void replicaThatCrashesAtTheStartOfATermRecordsItsChecksum(long seed) {
+    startGroup(seed);
+    settleLog();
+    long position = leader.getStatus().endPosition();
+    follower.setPaused(true);
+    assertThat(transferLeadership(otherFollower.getNodeId())).isTrue();
+    group.runUntil("the new leader serves", 2000, otherFollower.getReplica()::isLeader);
+    // The log knows its last entry without a read.
+    long secondPosition =
+        otherFollower.getReplica().getLog().propose(1, Unpooled.wrappedBuffer(new byte[100]));
+    group.runFor(100);
+    // The crash then precedes the save of the term's boundary.
+    follower.setSyncDelayMs(20);
+    follower.setPaused(false);
+    group.runUntil(
+        "both entries are durable",
+        2000,
+        () -> follower.getStatus().durablePosition() > secondPosition);
+    follower.cutPower();
+    follower.start();
+    group.runFor(1500);
+
+    List<HistoryUpdate> updates = recordMessages(HistoryUpdate.class);
+    leader.kill();
+    leader.start();
+    group.runFor(500);
+
+    assertThat(updates)
+        .hasSizeGreaterThanOrEqualTo(3)
+        .extracting(update -> update.boundaries().getLast())
+        .allSatisfy(boundary -> assertThat(boundary.position()).isEqualTo(position))
+        .allSatisfy(boundary -> assertThat(boundary.firstChecksum()).as("checksum").isNotZero())
+        .containsOnly(updates.getFirst().boundaries().getLast());
   }
 
   /** Starts {@code candidate}, and pauses it so that it counts the deciding vote after 5 s. */

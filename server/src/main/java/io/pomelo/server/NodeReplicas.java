@@ -155,19 +155,36 @@ public final class NodeReplicas {
   private void updateTargetMembers() {
     if (broker.isLeader() && topology.get().version() != targetTopologyVersion) {
       targetTopologyVersion = topology.get().version();
-      broker.setTargetNodeIds(
-          topology.get().listGroupNodes(brokerGroupId).stream().map(NodeMetadata::nodeId).toList());
+      broker.setTargetNodeIds(listMemberIds());
     }
   }
 
   /**
-   * Returns whether the topology has replaced the broker replica, and all members of its group have
-   * stored its entries. Call it at each probe: it evaluates their answers to the previous call.
+   * Returns whether the topology has replaced this node, and all members of its group and of the
+   * controller have stored the entries of its replicas. Call it at each probe: it evaluates their
+   * answers to the previous call.
    */
-  boolean checkBrokerRedundant() {
-    List<Integer> memberIds =
-        topology.get().listGroupNodes(brokerGroupId).stream().map(NodeMetadata::nodeId).toList();
-    return !memberIds.contains(nodeId) && broker.getLogComparison().compareWithMembers(memberIds);
+  boolean checkReplicasRedundant() {
+    List<Integer> memberIds = listMemberIds();
+    if (memberIds.contains(nodeId)) {
+      return false;
+    }
+    boolean isBrokerRedundant = broker.getLogComparison().compareWithMembers(memberIds);
+    return findFormerControllerReplica()
+            .map(Replica::getLogComparison)
+            .map(comparison -> comparison.compareWithMembers(topology.get().controllerNodeIds()))
+            .orElse(true)
+        && isBrokerRedundant;
+  }
+
+  private List<Integer> listMemberIds() {
+    return topology.get().listGroupNodes(brokerGroupId).stream().map(NodeMetadata::nodeId).toList();
+  }
+
+  /** Returns the controller replica if the topology no longer lists it, so no leader checks it. */
+  private Optional<Replica<Controller>> findFormerControllerReplica() {
+    return Optional.ofNullable(controllerHost.getOpenReplica())
+        .filter(_ -> controllerHost.getListedReplica() == null);
   }
 
   NodeReport answerProbe(
@@ -175,7 +192,8 @@ public final class NodeReplicas {
       NodeProfile profile,
       UUID directoryId,
       long topologyVersion,
-      int maxFormatVersion) {
+      int maxFormatVersion,
+      SpareStoreCheck storeCheck) {
     balancer.setPreferredNodeIds(probe.preferredLeaderIds());
     upgradeGate.recordClusterVersion(probe.formatVersion());
     Optional<Membership> membership = broker.getLeadership().findCommittedMembership();
@@ -194,7 +212,10 @@ public final class NodeReplicas {
             .toList(),
         maxFormatVersion,
         TimeUnit.NANOSECONDS.toMillis(broker.getDiskWaitNanos()),
-        broker.getLogComparison().describeDivergence().isPresent());
+        broker.getLogComparison().findHealthIssue().isPresent(),
+        listMemberIds().contains(nodeId)
+            ? getBroker().getArchive().findStoreIdInUse()
+            : storeCheck.pollStoreId());
   }
 
   private Optional<NodeMonitor> findMonitor() {
@@ -342,10 +363,14 @@ public final class NodeReplicas {
     }
   }
 
-  List<HealthIssue> listHealthIssues() {
+  public List<HealthIssue> listHealthIssues() {
     List<HealthIssue> issues = new ArrayList<>();
     broker.collectHealthIssues(issues);
     findControllerReplica().ifPresent(replica -> replica.collectHealthIssues(issues));
+    findFormerControllerReplica()
+        .filter(_ -> !listMemberIds().contains(nodeId))
+        .flatMap(replica -> replica.getLogComparison().findHealthIssue())
+        .ifPresent(issues::add);
     issues.addAll(getBroker().listHealthIssues());
     findMonitor().ifPresent(monitor -> issues.addAll(monitor.listHealthIssues()));
     return issues;

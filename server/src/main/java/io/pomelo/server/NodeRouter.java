@@ -86,6 +86,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   private final LeaderWatch controllerWatch;
   private final GroupFence fence;
   private final GroupAssignment assignment;
+  private final SpareStoreCheck storeCheck;
   private final RegionAgent regions;
   private ClientHosts clientHosts = ClientHosts.NONE;
   private AdapterQueries adapters = new AdapterQueries() {};
@@ -107,6 +108,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
     this.directory = directory;
     replicaFactory = new ReplicaFactory(directory, limits, environment);
     fence = new GroupFence(directory.getDescriptor().groupId());
+    storeCheck = new SpareStoreCheck(environment);
     assignment = new GroupAssignment(directory);
     clock = environment.clock();
     processId = environment.processId();
@@ -453,7 +455,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
     // A later topology may have returned the node to its group, and an earlier one lacks members.
     if (!assignment.isReleased()
         && replicas != null
-        && replicas.checkBrokerRedundant()
+        && replicas.checkReplicasRedundant()
         && node.directoryId().equals(probe.releasedDirectoryId())
         && probe.topologyVersion() == topologyVersion) {
       try {
@@ -475,13 +477,15 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
                 List.of(),
                 maxFormatVersion,
                 /* diskStallMs= */ 0,
-                /* isDiverged= */ false)
+                /* isDiverged= */ false,
+                storeCheck.pollStoreId())
             : replicas.answerProbe(
                 probe,
                 directory.getProfile(),
                 node.directoryId(),
                 topologyVersion,
-                maxFormatVersion));
+                maxFormatVersion,
+                storeCheck));
   }
 
   /** Keeps the controller and a promotion from selecting a replica that is about to be erased. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -80,6 +81,11 @@ public final class ArchiveService implements BrokerComponent {
   /** Returns whether uploads free the disk, so that no message may expire for its space. */
   public boolean isInUse() {
     return !state.getManifest().entries().isEmpty() || (client != null && canUpload());
+  }
+
+  /** Returns the store that a new member of the group must have, or null if it needs none. */
+  public @Nullable UUID findStoreIdInUse() {
+    return isInUse() ? state.getStoreId() : null;
   }
 
   /** See {@link FileId#ownerId}. */

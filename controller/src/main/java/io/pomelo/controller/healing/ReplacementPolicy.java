@@ -2,6 +2,7 @@ package io.pomelo.controller.healing;
 
 import io.pomelo.controller.metadata.MetadataCatalog;
 import io.pomelo.controller.metadata.Operation;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Units;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.metadata.GroupMetadata;
@@ -171,8 +172,22 @@ final class ReplacementPolicy {
   }
 
   private boolean mayJoinGroupOf(NodeMetadata spare, NodeMetadata member) {
-    return getSettings().getValue(ClusterSetting.SPARE_REUSE).equals(ClusterSetting.ANY_GROUP)
-        || !hasServedOtherGroup(spare, member.groupId());
+    return hasStoreOfGroup(spare, member.groupId())
+        && (getSettings().getValue(ClusterSetting.SPARE_REUSE).equals(ClusterSetting.ANY_GROUP)
+            || !hasServedOtherGroup(spare, member.groupId()));
+  }
+
+  /** A spare of release 0.4.0 does not report its object store, and is assumed to have it. */
+  private boolean hasStoreOfGroup(NodeMetadata spare, int groupId) {
+    UUID storeId = liveness.findLeaderReport(groupId).map(NodeReport::storeId).orElse(null);
+    return storeId == null
+        || liveness
+            .findReport(spare.nodeId())
+            .filter(
+                report ->
+                    report.maxFormatVersion() < FormatVersion.V5
+                        || storeId.equals(report.storeId()))
+            .isPresent();
   }
 
   /** The registry lacks the departures from before format version 5. */
@@ -187,6 +202,10 @@ final class ReplacementPolicy {
 
   private String describeLackOfSpares(NodeMetadata lostNode) {
     NodeMetadata excluded = selectSuccessor(lostNode, _ -> true);
+    if (excluded != null && !hasStoreOfGroup(excluded, lostNode.groupId())) {
+      return "spare %d cannot read the group's object store; give it the object-store of the members, or mount its volume"
+          .formatted(excluded.nodeId());
+    }
     return excluded == null
         ? "no spare with sufficient budgets runs on another host than its group; see 'pomelo cluster add-spare'"
         : "spare %d has served another group; add a spare, or if no client is of a release up to 0.4.0 or of RocketMQ before 4.9.5, run 'pomelo cluster config set spare-reuse=any-group'"

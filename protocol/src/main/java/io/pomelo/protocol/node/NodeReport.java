@@ -5,6 +5,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The response to a {@link NodeProbe}.
@@ -19,6 +20,8 @@ import java.util.UUID;
  *     from release 0.4.0
  * @param isDiverged whether a replaced replica may have entries that its group lacks; false from
  *     release 0.4.0
+ * @param storeId from a member, the object store that its group needs; from another node, the one
+ *     that it can read. Null if there is none, and from release 0.4.0
  */
 public record NodeReport(
     NodeProfile profile,
@@ -30,7 +33,8 @@ public record NodeReport(
     List<Silence> silences,
     int maxFormatVersion,
     long diskStallMs,
-    boolean isDiverged)
+    boolean isDiverged,
+    @Nullable UUID storeId)
     implements Encodable {
 
   /** How long a member has not responded to the leader of its group. */
@@ -57,7 +61,8 @@ public record NodeReport(
         Wire.readList(source, Silence::decode),
         source.readUnsignedByte(),
         source.isReadable() ? source.readLong() : 0,
-        source.isReadable() && source.readBoolean());
+        source.isReadable() && source.readBoolean(),
+        source.isReadable() && source.readBoolean() ? Wire.readUuid(source) : null);
   }
 
   @Override
@@ -69,6 +74,10 @@ public record NodeReport(
     Wire.writeList(target, voterIds, Wire::writeVarInt);
     Wire.writeList(target, silences);
     target.writeByte(maxFormatVersion).writeLong(diskStallMs).writeBoolean(isDiverged);
+    target.writeBoolean(storeId != null);
+    if (storeId != null) {
+      Wire.writeUuid(target, storeId);
+    }
   }
 
   public boolean isLeader() {

@@ -80,7 +80,8 @@ public final class CatchUpThrottle {
   /** An idle group counts as committing, because nothing waits for this follower. */
   private boolean isGroupCommitting() {
     long nowMs = context.getTimeMs();
-    if (positions.getGroupCommitPosition() > groupCommitPosition
+    // A new restore generation can lower the position.
+    if (positions.getGroupCommitPosition() != groupCommitPosition
         || positions.isLeaderLogCommitted()) {
       groupCommitPosition = positions.getGroupCommitPosition();
       groupCommitTimeMs = nowMs;

@@ -1,11 +1,8 @@
 package io.pomelo.raft.rollback;
 
 import io.netty.buffer.ByteBuf;
-import io.pomelo.protocol.RestoreGeneration;
-import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
-import io.pomelo.raft.message.HistoryUpdate;
 import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.raft.replication.Leader;
 import io.pomelo.raft.state.GroupView;
@@ -42,7 +39,7 @@ public final class DivergenceDetector {
   private final PersistentState persistentState;
   private final GroupView group;
   private final WitnessedCommits witnessedCommits;
-  private final RestoreDetector restoreDetector;
+  private final LogComparison logComparison;
   private final Map<Integer, PointLookup> lookupsByPeerId = new HashMap<>();
   private final Map<Integer, Divergence> divergencesByPeerId = new TreeMap<>();
 
@@ -52,13 +49,13 @@ public final class DivergenceDetector {
       PersistentState persistentState,
       GroupView group,
       WitnessedCommits witnessedCommits,
-      RestoreDetector restoreDetector) {
+      LogComparison logComparison) {
     this.context = context;
     this.log = log;
     this.persistentState = persistentState;
     this.group = group;
     this.witnessedCommits = witnessedCommits;
-    this.restoreDetector = restoreDetector;
+    this.logComparison = logComparison;
   }
 
   /**
@@ -172,35 +169,10 @@ public final class DivergenceDetector {
     return position >= committedPosition;
   }
 
-  /**
-   * Returns whether the local log may be erased, to restart it at {@code leaderStart}. The logs do
-   * not overlap, so only the leader's term boundaries show whether it has the local commits. A
-   * replica that a promotion has given up may also have commits that it does not know as such.
-   */
+  /** Returns whether the local log may be erased, to restart it at {@code leaderStart}. */
   private boolean checkRestart(int leaderId, LogPoint leaderStart) {
-    CommitPoint committed = witnessedCommits.getCommittedPoint();
-    if (!group.isVoter() || log.getLast().equals(log.getStart())) {
-      return true;
-    }
-    HistoryUpdate history = restoreDetector.queryLeaderHistory(leaderId).orElse(null);
-    if (history == null) {
-      return false;
-    }
-    if (RestoreGeneration.getGeneration(log.getLast().term())
-            < RestoreGeneration.getGeneration(leaderStart.term())
-        && history.prefixes().stream()
-            .noneMatch(prefix -> prefix.directoryId().equals(context.identity().directoryId()))) {
-      recordDivergence(
-          leaderId,
-          "the group was promoted without this replica, and may lack its entries up to position "
-              + log.getEndPosition());
-      return false;
-    }
-    if (history.lacksCommit(committed, persistentState.getTermBoundaries())) {
-      recordDivergence(leaderId, "that leader's history lacks the commit " + committed);
-      return false;
-    }
-    return true;
+    return logComparison.compareWithLeader(
+        leaderId, leaderStart, reason -> recordDivergence(leaderId, reason));
   }
 
   private void recordDivergence(int peerId, String reason) {

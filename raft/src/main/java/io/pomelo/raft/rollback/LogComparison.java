@@ -2,6 +2,8 @@ package io.pomelo.raft.rollback;
 
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.node.CommitPoint;
+import io.pomelo.protocol.node.HealthCause;
+import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.raft.message.HistoryUpdate;
 import io.pomelo.raft.message.HistoryUpdate.StoredPrefix;
 import io.pomelo.raft.message.HistoryUpdate.TermBoundary;
@@ -17,12 +19,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares the log of a replaced replica with the histories of its group's members. No leader sends
- * entries to such a replica, so nothing else would show that it has the only copy of some.
+ * Compares the local log with other replicas' histories before it is erased: that of a replaced
+ * replica, or one that ends below the start of its leader's. No entries are exchanged in either
+ * case, so nothing else would show that it has the only copy of some.
  */
 public final class LogComparison {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogComparison.class);
@@ -58,6 +62,33 @@ public final class LogComparison {
   }
 
   /**
+   * Returns whether the local log may be erased, to restart it at {@code leaderStart}. That is
+   * false until the leader has answered, and after a call of {@code onDivergence} with the reason.
+   * A replica that a promotion has given up may have commits that it does not know as such.
+   */
+  boolean compareWithLeader(int leaderId, LogPoint leaderStart, Consumer<String> onDivergence) {
+    if (!group.isVoter() || log.getLast().equals(log.getStart())) {
+      return true;
+    }
+    HistoryUpdate history = restoreDetector.queryLeaderHistory(leaderId).orElse(null);
+    if (history == null) {
+      return false;
+    }
+    boolean isAbandoned =
+        isOfLaterGeneration(leaderStart.term(), log.getLast())
+            && history.prefixes().stream()
+                .noneMatch(prefix -> prefix.directoryId().equals(context.identity().directoryId()));
+    Optional<String> reason =
+        isAbandoned
+            ? Optional.of(
+                "the group was promoted without this replica, and may lack its entries up to position "
+                    + log.getEndPosition())
+            : findMissingCommit(List.of(history));
+    reason.ifPresent(onDivergence);
+    return reason.isEmpty();
+  }
+
+  /**
    * Returns whether each of {@code memberIds} has stored all local entries that may have been
    * acknowledged, by their answers since the previous call. Each call queries them again.
    */
@@ -71,8 +102,13 @@ public final class LogComparison {
       return false;
     }
     restoreDetector.queryPeers(memberIds);
-    if (log.getLast().index() == 0 || memberIds.isEmpty()) {
+    if (log.getLast().index() == 0) {
       return divergence.isEmpty();
+    }
+    if (memberIds.isEmpty()) {
+      setDivergence(
+          Optional.of("its group has been removed, so no member can confirm its entries"));
+      return false;
     }
     boolean isComplete = answers.size() == memberIds.size();
     List<HistoryUpdate> histories = answers.stream().map(Answer::history).toList();
@@ -86,15 +122,24 @@ public final class LogComparison {
   }
 
   /** Returns why the log must be kept, as of the last comparison. */
-  public Optional<String> describeDivergence() {
-    return group.hasRecentLeaderContact() ? Optional.empty() : divergence;
+  public Optional<HealthIssue> findHealthIssue() {
+    return divergence
+        .filter(_ -> !group.hasRecentLeaderContact())
+        .map(text -> new HealthIssue(HealthCause.LOG_DIVERGED, context.name() + " " + text));
+  }
+
+  private Optional<String> findMissingCommit(List<HistoryUpdate> histories) {
+    CommitPoint committed = witnessedCommits.getCommittedPoint();
+    return histories.stream()
+        .filter(history -> history.lacksCommit(committed, persistentState.getTermBoundaries()))
+        .findAny()
+        .map(_ -> "the group's history lacks the commit " + committed);
   }
 
   private Optional<String> findDivergence(List<HistoryUpdate> histories, boolean isComplete) {
-    CommitPoint committed = witnessedCommits.getCommittedPoint();
-    if (histories.stream()
-        .anyMatch(history -> history.lacksCommit(committed, persistentState.getTermBoundaries()))) {
-      return Optional.of("the group's history lacks the commit " + committed);
+    Optional<String> missingCommit = findMissingCommit(histories);
+    if (missingCommit.isPresent()) {
+      return missingCommit;
     }
     // An ordinary election overrules only uncommitted entries. The first one of a restore
     // generation may overrule commits that this replica does not know as such.
@@ -139,7 +184,7 @@ public final class LogComparison {
             text ->
                 "was replaced, but keeps its log, because "
                     + text
-                    + ". A survivor was promoted, or a data volume was rolled back; once those entries are not needed, run 'pomelo storage discard-log' on this node");
+                    + ". It may have the only copy of entries that a promotion or a volume rollback has given up; once those are not needed, run 'pomelo storage discard-log' on this node");
     if (divergence.isEmpty()) {
       description.ifPresent(text -> LOGGER.error("{} {}", context.name(), text));
     }

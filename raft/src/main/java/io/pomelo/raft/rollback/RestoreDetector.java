@@ -4,7 +4,6 @@ import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.config.Voter;
 import io.pomelo.raft.message.HistoryUpdate;
 import io.pomelo.raft.message.HistoryUpdate.StoredPrefix;
-import io.pomelo.raft.message.HistoryUpdate.TermBoundary;
 import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.raft.replication.FollowerProgress;
 import io.pomelo.raft.replication.Leader;
@@ -16,7 +15,6 @@ import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.raft.state.RoleTransitions;
 import io.pomelo.storage.log.CommitLog;
-import io.pomelo.storage.log.LogPoint;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -38,9 +36,6 @@ public final class RestoreDetector {
   /** How long a starting replica waits for peers that may be down. It keeps asking afterward. */
   private static final long STARTUP_TIMEOUT_MS = 1000;
 
-  /** The boundaries must fit in the space that is allocated for the vote. */
-  private static final int MAX_TERM_BOUNDARIES = 256;
-
   private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
@@ -49,6 +44,7 @@ public final class RestoreDetector {
   private final PeerMessenger messenger;
   private final RoleTransitions roles;
   private final WitnessedCommits witnessedCommits;
+  private final TermBoundaryRecorder boundaryRecorder;
   private final Set<Integer> unansweredPeerIds;
   private final Set<Integer> answeredPeerIds = new TreeSet<>();
 
@@ -78,6 +74,7 @@ public final class RestoreDetector {
     this.messenger = messenger;
     this.roles = roles;
     this.witnessedCommits = witnessedCommits;
+    boundaryRecorder = new TermBoundaryRecorder(log, persistentState, positions);
     unansweredPeerIds = new TreeSet<>(group.getPeerIds());
   }
 
@@ -155,7 +152,7 @@ public final class RestoreDetector {
   }
 
   public void poll() {
-    recordTermBoundaries();
+    boundaryRecorder.poll();
     long nowMs = context.getTimeMs();
     if (!unansweredPeerIds.isEmpty() && nowMs >= nextQueryTimeMs) {
       nextQueryTimeMs = nowMs + RaftTimeouts.HEARTBEAT_INTERVAL_MS;
@@ -167,43 +164,6 @@ public final class RestoreDetector {
       if (mergePrefixes(observePrefixes(leader))) {
         sendUpdates(group.getPeerIds(), /* isResponseRequired= */ false);
       }
-    }
-  }
-
-  /** Remembers where committed terms begin, which the log forgets with its prefix. */
-  private void recordTermBoundaries() {
-    List<TermBoundary> oldBoundaries = persistentState.getTermBoundaries();
-    long knownPosition = oldBoundaries.isEmpty() ? -1 : oldBoundaries.getLast().position();
-    if (knownPosition >= log.getEndPosition()) {
-      // The log was shortened, and a unanimous election may continue it differently.
-      persistentState.setTermBoundaries(
-          oldBoundaries.stream().filter(known -> known.position() < log.getEndPosition()).toList());
-      return;
-    }
-    List<TermBoundary> boundaries = new ArrayList<>();
-    long nextTerm = log.getLast().term();
-    for (LogPoint end = log.findTermEnd(nextTerm - 1);
-        end != null && end.endPosition() > knownPosition;
-        end = log.findTermEnd(nextTerm - 1)) {
-      // A boundary that is not durable could be replaced after a crash and a promotion.
-      if (end.endPosition() < positions.getDurableCommitPosition()) {
-        // A term's first entry has normally just been committed, and so is still cached.
-        LogPoint first = log.findPoint(end.index() + 1);
-        boundaries.addFirst(
-            new TermBoundary(
-                end.endPosition(),
-                end.term(),
-                nextTerm,
-                first.index() > end.index() ? first.checksum() : 0));
-      }
-      nextTerm = end.term();
-    }
-    if (!boundaries.isEmpty()) {
-      boundaries.addAll(0, oldBoundaries);
-      persistentState.setTermBoundaries(
-          List.copyOf(
-              boundaries.subList(
-                  Math.max(0, boundaries.size() - MAX_TERM_BOUNDARIES), boundaries.size())));
     }
   }
 

@@ -5,9 +5,11 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.AddSpareRequest;
 import io.pomelo.protocol.metadata.ChangeSettingsRequest;
 import io.pomelo.protocol.metadata.ClusterSetting;
+import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.RemoveSpareRequest;
+import io.pomelo.protocol.metadata.SetGroupStatusRequest;
 import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.config.Voter;
 import io.pomelo.server.NodeReplicas;
@@ -70,6 +72,12 @@ public final class ClusterOperator {
 
   /** Promotes both replicas of the first of {@code voters}, which must all run. */
   public void promoteSurvivor(List<Machine> voters, List<Integer> learnerIds) {
+    promoteReplica(voters, learnerIds, /* isController= */ false);
+    promoteReplica(voters, learnerIds, /* isController= */ true);
+  }
+
+  /** Like {@link #promoteSurvivor}, for one of the two replicas. */
+  public void promoteReplica(List<Machine> voters, List<Integer> learnerIds, boolean isController) {
     Membership membership =
         new Membership(
             voters.stream()
@@ -79,16 +87,21 @@ public final class ClusterOperator {
                 .map(node -> new Voter(node.nodeId(), node.directoryId()))
                 .toList(),
             learnerIds);
-    for (boolean isController : List.of(false, true)) {
-      SingleRequest.sendRequest(
-          host,
-          eventLoop,
-          voters.getFirst(),
-          FrameType.FORCE_MEMBERSHIP,
-          target -> membership.encode(target.writeBoolean(isController)),
-          _ -> {},
-          (_, error) -> kernel.failRun("the promotion was refused: " + error));
-    }
+    SingleRequest.sendRequest(
+        host,
+        eventLoop,
+        voters.getFirst(),
+        FrameType.FORCE_MEMBERSHIP,
+        target -> membership.encode(target.writeBoolean(isController)),
+        _ -> {},
+        (_, error) -> kernel.failRun("the promotion was refused: " + error));
+  }
+
+  /** Runs the simulation until the controller has begun to remove the group. */
+  public void drainGroup(int groupId) {
+    applyChange(
+        FrameType.SET_GROUP_STATUS,
+        new SetGroupStatusRequest(createOperationId(), groupId, GroupStatus.DRAINING));
   }
 
   /** Runs the simulation until the controller has the value. */

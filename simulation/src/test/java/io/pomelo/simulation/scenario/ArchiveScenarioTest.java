@@ -3,7 +3,6 @@ package io.pomelo.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.core.BrokerOptions;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.server.layout.ClusterShape;
@@ -64,7 +63,6 @@ class ArchiveScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "archive-successor-lacks-store", message = "the group's members")
   void spareWithoutTheStoreReplacesNoMember() {
     scenario = new Scenario(new ClusterShape(1, 3, 1));
     Machine spare = scenario.cluster.listUnassignedMachines().getFirst();
@@ -77,6 +75,12 @@ class ArchiveScenarioTest {
     assertThat(scenario.cluster.getBrokerGroups().getFirst().getMachines())
         .as("the group's members")
         .doesNotContain(spare);
+    assertThat(scenario.listLogLines("cannot read the group's object store")).isNotEmpty();
+
+    Scenario.stopNode(spare).run();
+    scenario.runUntil(
+        "the spare, which now has the store, is a member",
+        () -> scenario.cluster.getBrokerGroups().getFirst().getMachines().contains(spare));
   }
 
   private MemoryObjectStore restartWithStore(List<Machine> machines) {

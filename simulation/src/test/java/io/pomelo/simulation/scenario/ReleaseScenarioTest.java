@@ -6,15 +6,20 @@ import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.metadata.ClusterSetting;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.raft.Replica;
+import io.pomelo.server.ReplicaFactory;
 import io.pomelo.server.ReplicaLimits;
 import io.pomelo.simulation.check.ReleaseChecker;
 import io.pomelo.simulation.cluster.ClusterOperator;
 import io.pomelo.simulation.cluster.ClusterSettings;
+import io.pomelo.simulation.cluster.Disk;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.SimulatedCluster;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.LogCapture;
 import io.pomelo.simulation.kernel.RecoveryPath;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -53,6 +58,54 @@ class ReleaseScenarioTest {
     Scenario.stopNode(getMachine(1));
     awaitReplacement(1);
     assertThat(cluster.listUnassignedMachines()).containsExactly(getMachine(0), getMachine(1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void nodeWithAbandonedControllerEntriesKeepsThem(long seed) throws IOException {
+    startCluster(seed, /* spareCount= */ 1);
+    Runnable restartSurvivor = Scenario.stopNode(getMachine(2));
+    commitEntries();
+    Runnable restartLost = Scenario.stopNode(getMachine(0));
+    Runnable restartDamaged = Scenario.stopNode(getMachine(1));
+    discardLog(getMachine(1), ReplicaFactory.CONTROLLER_NAME);
+    restartDamaged.run();
+    restartSurvivor.run();
+    kernel.runFor(5 * Kernel.SECOND);
+    operator.promoteReplica(
+        List.of(getMachine(2), getMachine(1)), List.of(0), /* isController= */ true);
+    commitEntries();
+    awaitReplacement(0);
+
+    restartLost.run();
+    kernel.runFor(10 * Kernel.SECOND);
+
+    assertThat(countReleases()).as("releases").isZero();
+    assertThat(listCauses(0)).doesNotContain(HealthCause.LOG_DIVERGED);
+    assertThat(getMachine(0).findReplicas().orElseThrow().listHealthIssues())
+        .filteredOn(issue -> issue.cause() == HealthCause.LOG_DIVERGED)
+        .singleElement()
+        .satisfies(issue -> assertThat(issue.message()).containsIgnoringCase("controller"));
+  }
+
+  @Test
+  void replicaOfARemovedGroupIsKeptUntilItsLogIsDiscarded() throws IOException {
+    startCluster(/* seed= */ 1, /* groupCount= */ 2, /* spareCount= */ 1);
+    Machine lost = getMachine(5);
+    Runnable restart = Scenario.stopNode(lost);
+    awaitReplacement(5);
+    operator.drainGroup(1);
+    runUntil("group 1 is removed", () -> cluster.listRemovedGroupIds().contains(1));
+
+    restart.run();
+    kernel.runFor(10 * Kernel.SECOND);
+
+    assertThat(countReleases()).as("releases").isZero();
+    assertThat(listCauses(5)).contains(HealthCause.LOG_DIVERGED);
+    restart = Scenario.stopNode(lost);
+    discardLog(lost, ReplicaFactory.BROKER_NAME);
+    restart.run();
+    runUntil("node 5 is a spare", () -> lost.getConfig().isSpare());
   }
 
   @ParameterizedTest
@@ -110,12 +163,16 @@ class ReleaseScenarioTest {
   }
 
   private void startCluster(long seed, int spareCount) {
+    startCluster(seed, /* groupCount= */ 1, spareCount);
+  }
+
+  private void startCluster(long seed, int groupCount, int spareCount) {
     LogCapture.installFilter();
     kernel = new Kernel(seed, null);
     BrokerOptions options = new BrokerOptions(64 << 20, 1L << 30);
     ClusterSettings settings =
         new ClusterSettings(
-            /* groupCount= */ 1,
+            groupCount,
             Kernel.MILLISECOND,
             Kernel.MILLISECOND,
             1 << 20,
@@ -143,6 +200,12 @@ class ReleaseScenarioTest {
     kernel.runFor(3 * Kernel.SECOND);
     operator.promoteSurvivor(List.of(getMachine(2), getMachine(1)), List.of(0));
     commitEntries();
+  }
+
+  private static void discardLog(Machine machine, String replicaName) throws IOException {
+    Path directory = Disk.DATA_DIRECTORY.resolve(replicaName);
+    machine.getDisk().getFileSystem().deleteRecursively(directory);
+    Replica.createEmptyVoter(directory, machine.getDisk().getFileSystem());
   }
 
   private void awaitReplacement(int nodeId) {
