@@ -1,5 +1,6 @@
 package io.pomelo.simulation.scenario;
 
+import io.pomelo.client.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.protocol.ExpectedFailure;
@@ -41,9 +42,8 @@ class DeadLetterFailoverScenarioTest {
           SecondRegion.selectGroup(regions.getPrimary(), copyGroupId),
           SecondRegion.selectGroup(regions.getStandby(), copyGroupId));
     }
-    ScriptedClient failingClient = new ScriptedClient(scenario);
-    scenario.awaitResult(
-        failingClient
+    Consumer failingConsumer = scenario.awaitResult(
+        new ScriptedClient(scenario)
             .client
             .newConsumer(NAME)
             .topics(NAME)
@@ -53,7 +53,7 @@ class DeadLetterFailoverScenarioTest {
                   throw new IOException("injected handler failure");
                 }));
     scenario.runForMs(1500);
-    failingClient.machine.killProcess();
+    scenario.awaitResult(failingConsumer.closeAsync());
 
     regions.getPrimary().forEach(Scenario::stopNode);
     regions.startFailover();
