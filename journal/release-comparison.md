@@ -27,6 +27,6 @@ the term boundaries and stored prefixes that replicas already exchange to detect
 
 ## Limits
 
-- A controller replica [is compared too](bugs/release-erases-uncompared-replicas.md), unless the topology still lists it. The replica of a drained group is kept, since no member is left.
+- A controller replica [is compared too](bugs/release-erases-uncompared-replicas.md), unless the topology still lists it. A drained group has no member left, so its replica is kept if it has missed a restore generation.
 - A replaced node that still runs 0.4.0 erases itself as before.
 - The random seeds combine spares with rollbacks and damaged files. Promotions beside spares are in `ReleaseScenarioTest`.

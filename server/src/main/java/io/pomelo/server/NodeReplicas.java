@@ -9,6 +9,7 @@ import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.frame.Request;
@@ -41,6 +42,7 @@ import io.pomelo.server.metadata.ReleaseCheck;
 import io.pomelo.server.metadata.RemovalProbe;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.witness.NodeWitnesses;
+import io.pomelo.storage.log.LogPoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -197,6 +199,7 @@ public final class NodeReplicas {
     balancer.setPreferredNodeIds(probe.preferredLeaderIds());
     upgradeGate.recordClusterVersion(probe.formatVersion());
     Optional<Membership> membership = broker.getLeadership().findCommittedMembership();
+    LogPoint last = broker.describeLog().last();
     return new NodeReport(
         profile,
         directoryId,
@@ -215,7 +218,8 @@ public final class NodeReplicas {
         broker.getLogComparison().findHealthIssue().isPresent(),
         listMemberIds().contains(nodeId)
             ? getBroker().getArchive().findStoreIdInUse()
-            : storeCheck.pollStoreId());
+            : storeCheck.pollStoreId(),
+        last.index() == 0 ? NodeReport.NO_ENTRIES : RestoreGeneration.getGeneration(last.term()));
   }
 
   private Optional<NodeMonitor> findMonitor() {

@@ -478,7 +478,8 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
                 maxFormatVersion,
                 /* diskStallMs= */ 0,
                 /* isDiverged= */ false,
-                storeCheck.pollStoreId())
+                storeCheck.pollStoreId(),
+                NodeReport.NO_ENTRIES)
             : replicas.answerProbe(
                 probe,
                 directory.getProfile(),

@@ -8,7 +8,6 @@ import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.RecoveryEvent;
-import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
@@ -30,6 +29,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -146,9 +146,10 @@ public final class NodeMonitor {
                         .equals(Optional.of(profile)))
             .toList();
     ReplacementPolicy.Exchange exchange = decision.exchange();
-    if (!changedProfiles.isEmpty()) {
+    SortedMap<Integer, Long> newGenerations = findNewGenerations();
+    if (!changedProfiles.isEmpty() || !newGenerations.isEmpty()) {
       proposer.proposeCommand(
-          NodeRegistry.COMMAND_TYPE, target -> Wire.writeList(target, changedProfiles));
+          NodeRegistry.COMMAND_TYPE, NodeRegistry.createCommand(changedProfiles, newGenerations));
     } else if (exchange != null) {
       int memberId = exchange.member().nodeId();
       LOGGER.warn(
@@ -165,6 +166,23 @@ public final class NodeMonitor {
               CatalogStep.Action.EXCHANGE_NODES,
               List.of(memberId, exchange.successor().nodeId())));
     }
+  }
+
+  /** Returns, by group id, the leaders' restore generations that the registry lacks. */
+  private SortedMap<Integer, Long> findNewGenerations() {
+    SortedMap<Integer, Long> generations = new TreeMap<>();
+    if (log.getFormatVersion() >= FormatVersion.V5) {
+      catalog.getMetadata().getNodes().stream()
+          .flatMap(node -> liveness.findReport(node.nodeId()).stream())
+          .filter(NodeReport::isLeader)
+          .filter(
+              report ->
+                  report.restoreGeneration()
+                      > catalog.getRegistry().getRestoreGeneration(report.groupId()))
+          .forEach(
+              report -> generations.merge(report.groupId(), report.restoreGeneration(), Math::max));
+    }
+    return generations;
   }
 
   private void probeNode(NodeMetadata node, NodeRequestSender sender, BootstrapPlan plan) {

@@ -96,7 +96,7 @@ final class ReplacementPolicy {
   Decision makeDecision(long nowMs, Instant wallTime) {
     List<NodeMetadata> missingNodes = listMissingNodes();
     List<NodeMetadata> rebuildingNodes = listRebuildingNodes();
-    List<HealthIssue> issues = new ArrayList<>();
+    List<HealthIssue> issues = new ArrayList<>(listKeptReplicaIssues());
     rebuildingNodes.forEach(
         node ->
             issues.add(
@@ -392,9 +392,34 @@ final class ReplacementPolicy {
         .filter(
             report ->
                 isComplete(report.groupId())
-                    || catalog.getRegistry().isGroupDrained(report.groupId()))
+                    || (catalog.getRegistry().isGroupDrained(report.groupId())
+                        && !mayHaveAbandonedEntries(report)))
         .map(NodeReport::directoryId)
         .orElse(null);
+  }
+
+  /**
+   * A drained group has no member with which to compare a log. Only the start of a restore
+   * generation gives up committed entries, so the replica must have followed the last one.
+   */
+  private boolean mayHaveAbandonedEntries(NodeReport report) {
+    return report.restoreGeneration() != NodeReport.NO_ENTRIES
+        && report.restoreGeneration()
+            < catalog.getRegistry().getRestoreGeneration(report.groupId());
+  }
+
+  private List<HealthIssue> listKeptReplicaIssues() {
+    return getTopology().listSpareNodes().stream()
+        .flatMap(node -> liveness.findReport(node.nodeId()).stream())
+        .filter(report -> catalog.getRegistry().isGroupDrained(report.groupId()))
+        .filter(this::mayHaveAbandonedEntries)
+        .map(
+            report ->
+                new HealthIssue(
+                    HealthCause.LOG_DIVERGED,
+                    "Node %d keeps its log of the removed group %d, which was promoted or restored without it; once its entries are not needed, run 'pomelo storage discard-log' on that node"
+                        .formatted(report.profile().nodeId(), report.groupId())))
+        .toList();
   }
 
   private boolean isComplete(int groupId) {

@@ -2,6 +2,7 @@ package io.pomelo.controller.metadata;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
@@ -23,7 +24,7 @@ import java.util.TreeSet;
  * knows the zone and the budgets of a lost one. It needs format version 4.
  */
 public final class NodeRegistry {
-  /** The command whose body is a list of profiles. No frame type has this code. */
+  /** The command that {@link #createCommand} builds. No frame type has this code. */
   public static final int COMMAND_TYPE = 46;
 
   private static final String SECTION = "node-registry";
@@ -31,6 +32,9 @@ public final class NodeRegistry {
   private final SortedMap<Integer, NodeProfile> profilesByNodeId = new TreeMap<>();
 
   private final SortedSet<Integer> drainedGroupIds = new TreeSet<>();
+
+  /** Of the groups that have had a restore or a promotion. An entry outlasts its group. */
+  private final SortedMap<Integer, Long> generationsByGroupId = new TreeMap<>();
 
   /** The groups that each client address has left. An entry outlasts its node's removal. */
   private final SortedMap<String, SortedSet<Integer>> formerGroupIdsByAddress = new TreeMap<>();
@@ -66,9 +70,24 @@ public final class NodeRegistry {
     return drainedGroupIds.contains(groupId);
   }
 
-  /** Stores the profiles of a command, and drops those of removed nodes. */
+  /** Returns the highest restore generation that a leader of the group has reported. */
+  public long getRestoreGeneration(int groupId) {
+    return generationsByGroupId.getOrDefault(groupId, 0L);
+  }
+
+  /** {@code generationsByGroupId} must be empty below format version 5. */
+  public static Encodable createCommand(
+      List<NodeProfile> profiles, SortedMap<Integer, Long> generationsByGroupId) {
+    return target -> {
+      Wire.writeList(target, profiles);
+      writeGenerations(target, generationsByGroupId);
+    };
+  }
+
+  /** Stores the profiles and generations of a command, and drops the profiles of removed nodes. */
   public void applyCommand(ByteBuf body, Topology topology) {
     readProfiles(body);
+    readGenerations(body);
     profilesByNodeId.keySet().removeIf(nodeId -> topology.findNode(nodeId) == null);
   }
 
@@ -112,18 +131,20 @@ public final class NodeRegistry {
         formerGroupIdsByAddress.put(
             Wire.readString(section), new TreeSet<>(Wire.readList(section, Wire::readVarInt)));
       }
+      readGenerations(section);
     }
   }
 
   public void captureCheckpoint(CheckpointBuilder builder) {
     if (!profilesByNodeId.isEmpty()
         || !drainedGroupIds.isEmpty()
-        || !formerGroupIdsByAddress.isEmpty()) {
+        || !formerGroupIdsByAddress.isEmpty()
+        || !generationsByGroupId.isEmpty()) {
       ByteBuf section = Unpooled.buffer();
       Wire.writeList(section, profilesByNodeId.values());
       Wire.writeList(section, drainedGroupIds, Wire::writeVarInt);
       // Below format version 5, there are none, and the section must equal that of release 0.4.0.
-      if (!formerGroupIdsByAddress.isEmpty()) {
+      if (!formerGroupIdsByAddress.isEmpty() || !generationsByGroupId.isEmpty()) {
         Wire.writeVarInt(section, formerGroupIdsByAddress.size());
       }
       formerGroupIdsByAddress.forEach(
@@ -131,7 +152,26 @@ public final class NodeRegistry {
             Wire.writeString(section, address);
             Wire.writeList(section, groupIds, Wire::writeVarInt);
           });
+      writeGenerations(section, generationsByGroupId);
       builder.addSection(SECTION, section);
+    }
+  }
+
+  private static void writeGenerations(ByteBuf target, SortedMap<Integer, Long> generations) {
+    if (!generations.isEmpty()) {
+      Wire.writeList(
+          target,
+          generations.entrySet(),
+          (buffer, entry) -> {
+            Wire.writeVarInt(buffer, entry.getKey());
+            Wire.writeVarLong(buffer, entry.getValue());
+          });
+    }
+  }
+
+  private void readGenerations(ByteBuf source) {
+    for (int count = source.isReadable() ? Wire.readCount(source) : 0; count > 0; count--) {
+      generationsByGroupId.put(Wire.readVarInt(source), Wire.readVarLong(source));
     }
   }
 

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     release 0.4.0
  * @param storeId from a member, the object store that its group needs; from another node, the one
  *     that it can read. Null if there is none, and from release 0.4.0
+ * @param restoreGeneration that of the replica's last entry, or {@link #NO_ENTRIES}; 0 from release
+ *     0.4.0
  */
 public record NodeReport(
     NodeProfile profile,
@@ -34,8 +36,11 @@ public record NodeReport(
     int maxFormatVersion,
     long diskStallMs,
     boolean isDiverged,
-    @Nullable UUID storeId)
+    @Nullable UUID storeId,
+    long restoreGeneration)
     implements Encodable {
+  /** The {@link #restoreGeneration} of a node that has no log entry. */
+  public static final long NO_ENTRIES = -1;
 
   /** How long a member has not responded to the leader of its group. */
   public record Silence(int nodeId, long durationMs) implements Encodable {
@@ -62,7 +67,8 @@ public record NodeReport(
         source.readUnsignedByte(),
         source.isReadable() ? source.readLong() : 0,
         source.isReadable() && source.readBoolean(),
-        source.isReadable() && source.readBoolean() ? Wire.readUuid(source) : null);
+        source.isReadable() && source.readBoolean() ? Wire.readUuid(source) : null,
+        source.isReadable() ? source.readLong() : 0);
   }
 
   @Override
@@ -78,6 +84,7 @@ public record NodeReport(
     if (storeId != null) {
       Wire.writeUuid(target, storeId);
     }
+    target.writeLong(restoreGeneration);
   }
 
   public boolean isLeader() {

@@ -102,13 +102,9 @@ public final class LogComparison {
       return false;
     }
     restoreDetector.queryPeers(memberIds);
-    if (log.getLast().index() == 0) {
+    // Without members, the controller compares the restore generations.
+    if (log.getLast().index() == 0 || memberIds.isEmpty()) {
       return divergence.isEmpty();
-    }
-    if (memberIds.isEmpty()) {
-      setDivergence(
-          Optional.of("its group has been removed, so no member can confirm its entries"));
-      return false;
     }
     boolean isComplete = answers.size() == memberIds.size();
     List<HistoryUpdate> histories = answers.stream().map(Answer::history).toList();
@@ -184,7 +180,7 @@ public final class LogComparison {
             text ->
                 "was replaced, but keeps its log, because "
                     + text
-                    + ". It may have the only copy of entries that a promotion or a volume rollback has given up; once those are not needed, run 'pomelo storage discard-log' on this node");
+                    + ". A survivor was promoted, or a data volume was rolled back; once those entries are not needed, run 'pomelo storage discard-log' on this node");
     if (divergence.isEmpty()) {
       description.ifPresent(text -> LOGGER.error("{} {}", context.name(), text));
     }

@@ -1,8 +1,8 @@
 package io.pomelo.simulation.scenario;
 
-import io.pomelo.client.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.client.Consumer;
 import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.TopicNames;
 import java.io.IOException;
@@ -42,16 +42,17 @@ class DeadLetterFailoverScenarioTest {
           SecondRegion.selectGroup(regions.getPrimary(), copyGroupId),
           SecondRegion.selectGroup(regions.getStandby(), copyGroupId));
     }
-    Consumer failingConsumer = scenario.awaitResult(
-        new ScriptedClient(scenario)
-            .client
-            .newConsumer(NAME)
-            .topics(NAME)
-            .deadLetterAfter(1)
-            .startAsync(
-                _ -> {
-                  throw new IOException("injected handler failure");
-                }));
+    Consumer failingConsumer =
+        scenario.awaitResult(
+            new ScriptedClient(scenario)
+                .client
+                .newConsumer(NAME)
+                .topics(NAME)
+                .deadLetterAfter(1)
+                .startAsync(
+                    _ -> {
+                      throw new IOException("injected handler failure");
+                    }));
     scenario.runForMs(1500);
     scenario.awaitResult(failingConsumer.closeAsync());
 

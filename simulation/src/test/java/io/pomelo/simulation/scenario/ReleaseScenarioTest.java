@@ -89,10 +89,18 @@ class ReleaseScenarioTest {
   }
 
   @Test
-  void replicaOfARemovedGroupIsKeptUntilItsLogIsDiscarded() throws IOException {
+  void abandonedEntriesOfARemovedGroupAreKeptUntilTheyAreDiscarded() throws IOException {
     startCluster(/* seed= */ 1, /* groupCount= */ 2, /* spareCount= */ 1);
     Machine lost = getMachine(5);
+    Runnable restartSurvivor = Scenario.stopNode(getMachine(3));
+    commitEntries();
     Runnable restart = Scenario.stopNode(lost);
+    getMachine(4).killProcess();
+    getMachine(4).getDisk().eraseFiles();
+    restartSurvivor.run();
+    kernel.runFor(3 * Kernel.SECOND);
+    operator.promoteReplica(
+        List.of(getMachine(3), getMachine(4)), List.of(5), /* isController= */ false);
     awaitReplacement(5);
     operator.drainGroup(1);
     runUntil("group 1 is removed", () -> cluster.listRemovedGroupIds().contains(1));
@@ -101,7 +109,10 @@ class ReleaseScenarioTest {
     kernel.runFor(10 * Kernel.SECOND);
 
     assertThat(countReleases()).as("releases").isZero();
-    assertThat(listCauses(5)).contains(HealthCause.LOG_DIVERGED);
+    Machine controller = cluster.getControllerGroup().findLeader().orElseThrow();
+    assertThat(controller.findReplicas().orElseThrow().listHealthIssues())
+        .extracting(HealthIssue::cause)
+        .contains(HealthCause.LOG_DIVERGED);
     restart = Scenario.stopNode(lost);
     discardLog(lost, ReplicaFactory.BROKER_NAME);
     restart.run();
