@@ -1,4 +1,4 @@
-# The limit on pending timers took effect by chance (partly fixed)
+# The limit on pending timers took effect by chance
 
 - **Found by:** `benchmarks/run timer-burst`, which stored either all 60 million timers, or 50 to 52 million.
 - **Cause:** A timer of that case takes 222 bytes, so all take 62% of its 20 GiB, and a topic's limit was 53%, or 51 million. Beyond it, timers get `BACKLOG_QUOTA_EXCEEDED`, as a run at a twentieth of that budget confirmed.
@@ -7,6 +7,7 @@
   Since live segments are [no longer copied](../log-holes.md), timers need no room for that.
 - **Cost:** Beside one topic at its limit, a second gets 11% for timers instead of 18%, and a stalled one 2% for its backlog instead of 11%. Cancelled timers count until the next pass.
   Scheduling a timer looks up its topic.
-- **Open:** There is no limit before the first pass ends, which starts at 40% of the capacity. On saturated cores, a preload of 4 million timers into 1 GiB was refused so late that other sends got `DISK_FULL`;
-  a slow first pass is the inferred cause. The counters alone cannot replace that pass, because they include every cancelled timer. Its partial sum plus the growth would be a safe lower bound.
-- **Test:** `SendRefusalTest#timersAreRefusedAtTheirLimitWhileTheirMeasurementIsDelayed`, which filled the disk without the fix. `#timersAreRefusedAtTheirLimitWhileTheirFirstMeasurementIsDelayed` is expected to fail.
+- **Before the first pass:** There was no limit until that pass, which starts at 40% of the capacity, had ended. On saturated cores, a preload of 4 million timers into 1 GiB was refused so late that other sends got `DISK_FULL`;
+  a slow first pass is the inferred cause. The leader now counts the timers of its term until then, at most up to what it retains, against the limit of a lone topic. That count includes every cancelled timer, so it lowers no other limit,
+  and can refuse timers wrongly only while the disk is two thirds full and no pass has ended. The pass's partial sum was no substitute: a stalled pass has none.
+- **Tests:** `SendRefusalTest#timersAreRefusedAtTheirLimitWhileTheirMeasurementIsDelayed` and `#timersAreRefusedAtTheirLimitWhileTheirFirstMeasurementIsDelayed`, which filled the disk without the fixes.

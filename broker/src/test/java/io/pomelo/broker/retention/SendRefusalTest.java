@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
@@ -59,7 +58,6 @@ class SendRefusalTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "broker-pending-size-lags", message = "(?s).*disk-budget allows.*")
   void timersAreRefusedAtTheirLimitWhileTheirFirstMeasurementIsDelayed() {
     assertTimersAreRefusedAtTheirLimit(/* delayStartPercent= */ 20);
   }

@@ -23,6 +23,7 @@ import io.pomelo.broker.retention.space.DiskUsage;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2LongHashMap;
@@ -267,11 +268,26 @@ final class RetentionProposer {
             meter.getRetainedBytes(),
             archive.isInUse() ? 0 : moveSizes.getDiskBytes(),
             pendingSizes.getSizes(),
-            pendingSizes.hasResult() ? List.of() : quotas.listPendingViolations()),
+            pendingSizes.hasResult() ? List.of() : listUnmeasuredViolations()),
         replays,
         drops,
         movedLimits,
         archive);
+  }
+
+  /** Returns the refusals of pending messages that hold until their sizes are first measured. */
+  private List<QuotaViolation> listUnmeasuredViolations() {
+    List<QuotaViolation> violations = new ArrayList<>(quotas.listPendingViolations());
+    if (formatVersion >= FormatVersion.V3) {
+      long retainedBytes = diskUsage.getMeter().getRetainedBytes();
+      for (TopicMetadata topic : queues.getMetadata().listTopics()) {
+        long estimatedBytes =
+            Math.min(retainedBytes, pendingSizes.estimateUnmeasuredBytes(topic.topicId()));
+        QuotaPolicy.evaluatePendingEstimate(topic, estimatedBytes, sizeScanCapacityBytes)
+            .ifPresent(violations::add);
+      }
+    }
+    return violations;
   }
 
   private boolean isDraining() {

@@ -46,6 +46,9 @@ public final class PendingSizeMeter {
   private final TimerService timers;
   private final TransactionService transactions;
 
+  /** The counters at the start of the term. */
+  private final ScheduledBytes initialScheduledBytes;
+
   /** The disk space of the records and their schedule events. */
   private Long2LongHashMap bytesByTopicId = new Long2LongHashMap(0);
 
@@ -78,6 +81,7 @@ public final class PendingSizeMeter {
     this.transactions = transactions;
     startNanos = context.clock().getMonotonicNanos() - MIN_PERIOD_NANOS;
     endNanos = startNanos;
+    initialScheduledBytes = timers.getScheduledBytes().copyCounters();
   }
 
   public boolean hasResult() {
@@ -118,6 +122,21 @@ public final class PendingSizeMeter {
         measuredBytes + growthBytes + history.getSum());
   }
 
+  /**
+   * Returns the disk space of the topic's timers of this term, as if none had been cancelled. It
+   * stands in for the first pass, which can take longer than the disk needs to fill.
+   */
+  public long estimateUnmeasuredBytes(int topicId) {
+    long recordBytes = getTermGrowthBytes(counters -> counters.getTopicBytes(topicId));
+    long allBytes = Math.max(recordBytes, getTermGrowthBytes(ScheduledBytes::getTotalBytes));
+    return recordBytes
+        + (long) ((double) recordBytes / Math.max(1, allBytes) * timers.getEventDiskBytes());
+  }
+
+  private long getTermGrowthBytes(ToLongFunction<ScheduledBytes> counter) {
+    return getGrowthBytes(counter, initialScheduledBytes);
+  }
+
   /** Returns the size of the pending records without their schedule events; 0 without a result. */
   public long getRecordBytes() {
     return hasResult
@@ -128,12 +147,11 @@ public final class PendingSizeMeter {
 
   /** Returns by how much a counter has risen since the start of the last pass. */
   private long getGrowthBytes(ToLongFunction<ScheduledBytes> counter) {
-    return hasResult
-        ? Math.max(
-            0,
-            counter.applyAsLong(timers.getScheduledBytes())
-                - counter.applyAsLong(resultScheduledBytes))
-        : 0;
+    return hasResult ? getGrowthBytes(counter, resultScheduledBytes) : 0;
+  }
+
+  private long getGrowthBytes(ToLongFunction<ScheduledBytes> counter, ScheduledBytes base) {
+    return Math.max(0, counter.applyAsLong(timers.getScheduledBytes()) - counter.applyAsLong(base));
   }
 
   /** Returns what schedule queues take beyond the topics' sizes: history, journal and padding. */
@@ -153,7 +171,10 @@ public final class PendingSizeMeter {
   public boolean advanceMeasurement(
       long capacityBytes, long retainedBytes, boolean isQuotaReached) {
     boolean hasChanged = advancePassIfDue(capacityBytes, retainedBytes, isQuotaReached);
-    long growthBytes = getGrowthBytes(ScheduledBytes::getTotalBytes);
+    long growthBytes =
+        hasResult || retainedBytes < (long) (capacityBytes * MIN_RETAINED_SHARE)
+            ? getGrowthBytes(ScheduledBytes::getTotalBytes)
+            : getTermGrowthBytes(ScheduledBytes::getTotalBytes);
     if (hasChanged
         || Math.abs(growthBytes - reportedGrowthBytes) > capacityBytes / REPORTS_PER_CAPACITY) {
       reportedGrowthBytes = growthBytes;

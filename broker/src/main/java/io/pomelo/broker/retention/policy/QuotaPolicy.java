@@ -5,9 +5,11 @@ import io.pomelo.broker.retention.measurement.PendingSizes;
 import io.pomelo.broker.retention.measurement.TopicSizes;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.TopicConfig;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.file.Blocks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Decides from the topics' sizes whose sends are refused, and which messages exceed a size limit. A
@@ -103,6 +105,19 @@ public final class QuotaPolicy {
   public static QuotaDecision decideQuotas(
       GroupSizes group, List<TopicSizes> topics, ReplayAllowances replays, DropAllowances drops) {
     return new QuotaPolicy(group, replays, drops).evaluateTopics(topics);
+  }
+
+  /**
+   * Returns a violation if {@code estimatedBytes} of pending messages exceed the limit of a topic
+   * that is alone on the disk. It lowers no other limit, since the estimate can be far too high.
+   */
+  public static Optional<QuotaViolation> evaluatePendingEstimate(
+      TopicMetadata topic, long estimatedBytes, long capacityBytes) {
+    long quotaBytes = computePendingQuotaBytes(topic.config(), capacityBytes, 0);
+    return estimatedBytes > quotaBytes
+        ? Optional.of(
+            new QuotaViolation(topic.topicId(), QuotaViolation.PENDING_MESSAGES, quotaBytes))
+        : Optional.empty();
   }
 
   private QuotaDecision evaluateTopics(List<TopicSizes> topics) {
@@ -245,22 +260,28 @@ public final class QuotaPolicy {
   }
 
   /** An explicit quota can only raise the limit, because a small one is meant for consumer lag. */
-  private void evaluatePendingMessages(TopicSizes topic, long occupiedBytes) {
-    long topicBytes = group.pending().getTopicBytes(topic.topicId());
-    long capacityBytes = group.capacityBytes();
+  private static long computePendingQuotaBytes(
+      TopicConfig config, long capacityBytes, long otherBytes) {
     long defaultBytes =
         computeShareBytes(
             capacityBytes,
-            (long) (capacityBytes * TOTAL_PENDING_SHARE) - (occupiedBytes - topicBytes),
+            (long) (capacityBytes * TOTAL_PENDING_SHARE) - otherBytes,
             AVAILABLE_PENDING_SHARE_PER_TOPIC);
-    long quotaBytes = Math.max(topic.config().backlogQuotaBytes(), Blocks.alignUp(defaultBytes));
+    return Math.max(config.backlogQuotaBytes(), Blocks.alignUp(defaultBytes));
+  }
+
+  private void evaluatePendingMessages(TopicSizes topic, long occupiedBytes) {
+    long topicBytes = group.pending().getTopicBytes(topic.topicId());
+    long quotaBytes =
+        computePendingQuotaBytes(topic.config(), group.capacityBytes(), occupiedBytes - topicBytes);
     if (topicBytes > quotaBytes) {
       violations.add(
           new QuotaViolation(topic.topicId(), QuotaViolation.PENDING_MESSAGES, quotaBytes));
     } else {
       group.inheritedViolations().stream()
           .filter(violation -> violation.topicId() == topic.topicId())
-          .forEach(violations::add);
+          .findFirst()
+          .ifPresent(violations::add);
     }
   }
 
