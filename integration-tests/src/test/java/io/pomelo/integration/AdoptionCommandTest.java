@@ -1,5 +1,6 @@
 package io.pomelo.integration;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.cli.PomeloCommand;
@@ -9,15 +10,20 @@ import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
+import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.layout.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -28,11 +34,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code cluster adopt-group} after the restore of a backup that lacks group 1 and the topic. */
 @Timeout(300)
 class AdoptionCommandTest {
   private static final String TOPIC = "refunds";
+  private static final String TIMER_TOPIC = "timeouts";
   private static final int KEY_COUNT = 32;
   private static final List<Integer> FIRST_NODE_IDS = List.of(0, 1, 2);
 
@@ -45,8 +54,11 @@ class AdoptionCommandTest {
   private String addedAddresses;
 
   @BeforeEach
-  void addGroupAfterBackup() throws Exception {
+  void startCluster() throws Exception {
     connectClient(TestClusters.startCluster(directory, 1));
+  }
+
+  private void addGroupAfterBackup() throws Exception {
     runCommand("cluster", "backup", "--directory", getClusterDirectory(), "--to", getBackups());
     addedAddresses =
         cluster.addGroups(1).stream().map(Object::toString).collect(Collectors.joining(","));
@@ -64,6 +76,7 @@ class AdoptionCommandTest {
 
   @Test
   void groupIsAdoptedAfterARestoreAtOtherAddresses() throws Exception {
+    addGroupAfterBackup();
     Set<String> keys = sendMessages(TOPIC);
     client.close();
     cluster.killNodes(FIRST_NODE_IDS);
@@ -88,6 +101,7 @@ class AdoptionCommandTest {
 
   @Test
   void subscriptionThatStartedAtTheLatestGetsItsBacklog() throws Exception {
+    addGroupAfterBackup();
     client.newConsumer("billing").topics(TOPIC).startAtLatest().start(_ -> {}).close();
     Set<String> keys = sendMessages(TOPIC);
     restoreFirstGroup();
@@ -108,6 +122,7 @@ class AdoptionCommandTest {
 
   @Test
   void pendingRetryIsDelivered() throws Exception {
+    addGroupAfterBackup();
     String retryTopic = "%RETRY%billing";
     sendMessages(TOPIC);
     try (var _ =
@@ -151,6 +166,56 @@ class AdoptionCommandTest {
     assertThat(receivedKeys)
         .as("adopted retries")
         .containsAll(findMessages(retryTopic).stream().map(MessageDetails::key).toList());
+  }
+
+  /** A purge drops a far bucket's cancelled timers, after which no search finds them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgedTimerStaysCancelled(boolean cancelsAfterRestore) throws Exception {
+    admin.createTopic(TIMER_TOPIC, 4);
+    Instant dueTime = Instant.now().plus(Duration.ofHours(2));
+    Map<String, String> handlesByKey = new HashMap<>();
+    try (Producer producer = client.newProducer()) {
+      for (int index = 0; index < KEY_COUNT; index++) {
+        String key = "key-" + index;
+        Message timer = Message.builder(TIMER_TOPIC).key(key).deliverAt(dueTime).build();
+        handlesByKey.put(key, producer.send(timer).getTimerHandle().orElseThrow());
+      }
+    }
+    addGroupAfterBackup();
+    awaitAssertion(() -> assertThat(admin.describeTopic(TIMER_TOPIC).listGroupIds()).hasSize(2));
+    Set<String> movedKeys = sendMessages(TIMER_TOPIC);
+    String liveKey = movedKeys.iterator().next();
+    handlesByKey.remove(liveKey);
+    List<String> expectedKeys = new ArrayList<>(List.of(liveKey));
+    if (!cancelsAfterRestore) {
+      cancelAndAwaitPurge(handlesByKey.values());
+      // The restore loses the cancellations of group 0.
+      handlesByKey.keySet().stream().filter(not(movedKeys::contains)).forEach(expectedKeys::add);
+    }
+    restoreFirstGroup();
+    startAllNodes();
+    if (cancelsAfterRestore) {
+      cancelAndAwaitPurge(handlesByKey.values());
+    }
+
+    adoptGroup();
+
+    assertThat(admin.getMessages().findScheduledTimers(MessageQuery.ALL).readPage(1000))
+        .map(MessageDetails::key)
+        .as("keys of the pending timers")
+        .containsExactlyInAnyOrderElementsOf(expectedKeys);
+  }
+
+  private void cancelAndAwaitPurge(Collection<String> handles) {
+    try (Producer producer = client.newProducer()) {
+      handles.forEach(handle -> awaitAssertion(() -> producer.cancelTimer(handle)));
+    }
+    awaitAssertion(
+        () ->
+            assertThat(findMessages(TIMER_TOPIC))
+                .map(MessageDetails::state)
+                .doesNotContain(MessageState.CANCELLED));
   }
 
   /** Returns the keys whose message group 1 has stored. */

@@ -84,7 +84,14 @@ public final class InspectionService implements BrokerComponent {
         FrameType.DESCRIBE_EXCLUDED_GROUP,
         ByteBuf::readBoolean,
         (request, excludes) ->
-            request.sendResponse(queues.getExclusion().describeGroup(excludes, listPrefixes())));
+            request.sendResponse(
+                queues
+                    .getExclusion()
+                    .describeGroup(
+                        excludes,
+                        listPrefixes(),
+                        ownership.getLastHandoverPosition(),
+                        ownership.getVersion() != 0)));
   }
 
   private List<QueuePrefix> listPrefixes() {

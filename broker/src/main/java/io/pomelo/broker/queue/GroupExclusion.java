@@ -61,7 +61,10 @@ public final class GroupExclusion implements BrokerComponent {
 
   /** Answers DESCRIBE_EXCLUDED_GROUP, which a group of the cluster does too. */
   public ExcludedGroupDescription describeGroup(
-      boolean excludes, List<GroupContents.QueuePrefix> prefixes) {
+      boolean excludes,
+      List<GroupContents.QueuePrefix> prefixes,
+      long lastHandoverPosition,
+      boolean hasMoved) {
     ClusterMetadata metadata = metadataSupplier.get();
     int groupId = context.groupId();
     GroupMetadata group = metadata.getTopology().findGroup(groupId);
@@ -80,7 +83,9 @@ public final class GroupExclusion implements BrokerComponent {
             context.recordIds().describeRanges(),
             metadata.getVersion(),
             metadata.getSubscriptions(),
-            prefixes));
+            prefixes,
+            lastHandoverPosition,
+            hasMoved));
   }
 
   public boolean isExcluded() {

@@ -52,6 +52,10 @@ public final class ShardOwnership implements BrokerComponent {
     return position >= 0 && position < lastHandoverPosition;
   }
 
+  public long getLastHandoverPosition() {
+    return lastHandoverPosition;
+  }
+
   /** Returns whether this group has ever imported a timer. */
   public boolean hasImportedTimers() {
     return !importedGroupIds.isEmpty();

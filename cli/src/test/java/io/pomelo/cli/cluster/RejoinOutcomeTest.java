@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -149,6 +150,47 @@ class RejoinOutcomeTest {
     }
   }
 
+  /** A move waits only for the standby of its target. */
+  @Test
+  void rejoinSendsNoRecordThatOnlyTheTargetOfAMoveHasShipped() throws Exception {
+    startPrimary(1);
+    first.addGroups(1);
+    first = LocalCluster.open(getClusterDirectory());
+    addStandby();
+    second.killNodes(second.listGroupNodeIds(0));
+    List<String> handles = new ArrayList<>();
+    try (PomeloClient client = openClient(first);
+        Producer producer = client.newProducer()) {
+      for (int index = 0; index < 3 * KEY_COUNT; index++) {
+        handles.add(producer.send(createTimer("key-" + index)).getTimerHandle().orElseThrow());
+        producer.send(createMessage("key-" + index, "paid").build());
+      }
+      runOnServers(first.getServers(), "cluster rebalance").parseJson();
+      assertThat(client.newAdminClient().describeTopic("orders").listGroupIds()).hasSize(2);
+      awaitShippedLog(1);
+      second.killNodes(second.listGroupNodeIds(1));
+      handles.subList(0, KEY_COUNT).forEach(producer::cancelTimer);
+    }
+    failOver();
+    first.restartNodes(first.listNodeIds());
+
+    JsonNode result = runRejoin("");
+
+    assertThat(result.get("message_count").asInt()).isBetween(1, 3 * KEY_COUNT - 1);
+    try (PomeloClient client = openClient(second)) {
+      AdminClient admin = client.newAdminClient();
+      assertThat(listMessages(admin, "orders"))
+          .filteredOn(message -> message.offset() != null)
+          .map(MessageDetails::key)
+          .hasSize(3 * KEY_COUNT)
+          .doesNotHaveDuplicates();
+      assertThat(admin.getMessages().findScheduledTimers(MessageQuery.ALL).readPage(100))
+          .map(MessageDetails::key)
+          .containsExactlyInAnyOrderElementsOf(
+              IntStream.range(KEY_COUNT, 3 * KEY_COUNT).mapToObj(index -> "key-" + index).toList());
+    }
+  }
+
   @Test
   void rejoinDeliversTheIntactGroupIfAnotherIsAbandoned() throws Exception {
     startPrimary(2);
@@ -192,6 +234,26 @@ class RejoinOutcomeTest {
   }
 
   private void addAndStopStandby() throws Exception {
+    addStandby();
+    second.killNodes(second.listNodeIds());
+  }
+
+  private void awaitShippedLog(int groupId) {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                runOnServers(first.getServers(), "cluster standby status")
+                    .parseJson()
+                    .findParents("lag_bytes")
+                    .stream()
+                    .anyMatch(
+                        group ->
+                            group.get("group").asString().equals(String.valueOf(groupId))
+                                && group.get("lag_bytes").asString().equals("0")));
+  }
+
+  private void addStandby() throws Exception {
     regions = new LocalRegions(getClusterDirectory(), /* detached= */ false);
     regions.addStandby(
         FreePorts.findBasePort(6 * ClusterLayout.PORTS_PER_NODE)
@@ -207,7 +269,6 @@ class RejoinOutcomeTest {
                     .stream()
                     .allMatch("0"::equals));
     second = regions.openSecondRegion();
-    second.killNodes(second.listNodeIds());
   }
 
   private void failOver() throws Exception {

@@ -10,12 +10,16 @@ import java.util.List;
  * What an adoption or a rejoin compares of two broker groups.
  *
  * @param prefixes of the queues that a move or a merge has given a prefix
+ * @param lastHandoverPosition no record from this log position on has left the group; 0 if none has
+ * @param hasMoved whether the group has ever gained or lost a shard
  */
 public record GroupContents(
     RecordIdRanges recordIds,
     long metadataVersion,
     SubscriptionTable subscriptions,
-    List<QueuePrefix> prefixes)
+    List<QueuePrefix> prefixes,
+    long lastHandoverPosition,
+    boolean hasMoved)
     implements Encodable {
   /**
    * The offsets of a queue that are not in the order of the group's log.
@@ -42,7 +46,9 @@ public record GroupContents(
         RecordIdRanges.decode(source),
         source.readLong(),
         SubscriptionTable.decode(source),
-        Wire.readList(source, QueuePrefix::decode));
+        Wire.readList(source, QueuePrefix::decode),
+        source.readLong(),
+        source.readBoolean());
   }
 
   @Override
@@ -50,5 +56,6 @@ public record GroupContents(
     recordIds.encode(target);
     subscriptions.encode(target.writeLong(metadataVersion));
     Wire.writeList(target, prefixes);
+    target.writeLong(lastHandoverPosition).writeBoolean(hasMoved);
   }
 }

@@ -1,6 +1,7 @@
 package io.pomelo.server.admin;
 
 import io.pomelo.client.AdminClient;
+import io.pomelo.client.MessageDetails;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
@@ -28,6 +29,7 @@ final class ClusterRecords {
 
   private final AdminClient admin;
   private final Map<Integer, RecordIdRanges> rangesByGroupId = new HashMap<>();
+  private final Map<Integer, Long> handoverPositionsByGroupId = new HashMap<>();
   private final Map<Integer, FencedLog> fencedLogsByGroupId = new HashMap<>();
 
   /** Asks the leader of each of the cluster's groups. */
@@ -45,6 +47,8 @@ final class ClusterRecords {
             try (ExcludedGroup leader =
                 ExcludedGroup.connectToLeader(connector, addresses, group.groupId())) {
               rangesByGroupId.put(group.groupId(), leader.getContents().recordIds());
+              handoverPositionsByGroupId.put(
+                  group.groupId(), leader.getContents().lastHandoverPosition());
             }
           });
     }
@@ -60,7 +64,7 @@ final class ClusterRecords {
   }
 
   /** Returns false if the log of the group that has issued {@code id} lacks it in the cluster. */
-  boolean mayHaveRecord(MessageId id) {
+  private boolean mayHaveRecord(MessageId id) {
     FencedLog origin = fencedLogsByGroupId.get(id.groupId());
     long position = origin == null ? -1 : origin.recordIds().findPosition(id.position());
     if (origin != null && position >= 0) {
@@ -70,13 +74,21 @@ final class ClusterRecords {
     return ranges == null || ranges.findPosition(id.position()) >= 0;
   }
 
+  /** Returns whether an outcome of {@code id} in group {@code holderId} concerns the cluster. */
+  boolean mayHaveOutcome(MessageId id, int holderId) throws IOException {
+    boolean isImported = id.groupId() != holderId;
+    if (!fencedLogsByGroupId.containsKey(holderId)) {
+      return isImported && hasKeptRecord(id);
+    }
+    return mayHaveRecord(id) || (isImported && searchRecord(id));
+  }
+
   /** Returns whether the cluster has, or has had, a record of group {@code holderId}. */
   boolean hasRecord(StoredRecord record, int holderId) throws IOException {
     MessageId id = record.id();
     FencedLog holder = fencedLogsByGroupId.get(holderId);
     if (holder == null) {
-      // The cluster has given up the holder's shards, even if their source has had the record.
-      return record.isImported() && mayHaveRecord(id) && searchRecord(id);
+      return record.isImported() && hasKeptRecord(id);
     }
     if (record.isImported()
         && !rangesByGroupId.containsKey(id.groupId())
@@ -85,10 +97,38 @@ final class ClusterRecords {
       return true;
     }
     if (!mayHaveRecord(id)) {
-      return false;
+      // A move waits only for the target's standby, so the cluster may have just the copy.
+      return mayHaveCopy(record, holder) && searchRecord(id);
     }
     FencedLog origin = fencedLogsByGroupId.get(id.groupId());
     return (origin == null ? isIssued(id) : isShared(origin, id.position())) || searchRecord(id);
+  }
+
+  /**
+   * Returns whether the cluster may have had, and then deleted, a record for which {@link
+   * #hasRecord} is false. A search finds neither an expired message nor a purged timer.
+   */
+  boolean mayHaveDeletedRecord(StoredRecord record, int holderId) {
+    FencedLog holder = fencedLogsByGroupId.get(holderId);
+    return holder == null
+        ? record.isImported() && mayHaveRecord(record.id())
+        : mayHaveCopy(record, holder);
+  }
+
+  /** A record is not kept if the cluster's group has handed it over to one that was given up. */
+  private boolean hasKeptRecord(MessageId id) throws IOException {
+    RecordIdRanges ranges = rangesByGroupId.get(id.groupId());
+    boolean hasStayed =
+        ranges != null
+            && isIssued(id)
+            && ranges.findPosition(id.position())
+                >= handoverPositionsByGroupId.getOrDefault(id.groupId(), Long.MAX_VALUE);
+    return hasStayed || (mayHaveRecord(id) && searchRecord(id));
+  }
+
+  private static boolean mayHaveCopy(StoredRecord record, FencedLog holder) {
+    long position = holder.recordIds().findPosition(record.found().position());
+    return record.isImported() && position >= 0 && position < holder.fork().maxEndPosition();
   }
 
   private static boolean isShared(FencedLog log, long recordId) {
@@ -114,12 +154,15 @@ final class ClusterRecords {
   }
 
   private boolean searchRecord(MessageId id) throws IOException {
+    return findMessage(admin, id) != null;
+  }
+
+  static @Nullable MessageDetails findMessage(AdminClient admin, MessageId id) throws IOException {
     try {
-      admin.getMessages().getMessage(id.toString());
-      return true;
+      return admin.getMessages().getMessage(id.toString());
     } catch (PomeloException e) {
       if (e.getErrorCode() == ErrorCode.MESSAGE_NOT_FOUND) {
-        return false;
+        return null;
       }
       throw new IOException(
           "cannot tell whether the cluster has message %s: %s; repeat the command"

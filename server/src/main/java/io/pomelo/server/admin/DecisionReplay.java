@@ -7,12 +7,10 @@ import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
-import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.region.UnshippedDecisions;
 import io.pomelo.protocol.region.UnshippedDecisions.Decision;
 import io.pomelo.protocol.region.UnshippedDecisions.Kind;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,12 +25,10 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
 /**
- * Repeats in the new primary what a fenced group decided about transactions and timers that both
- * regions have. A decision that the new primary has made meanwhile stays, and is listed.
+ * Repeats in the cluster what a fenced or adopted group decided about transactions and timers that
+ * both have. A decision that the cluster has made meanwhile stays, and is listed.
  */
 final class DecisionReplay {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
-
   private static final int MAX_PENDING_DECISIONS = 4096;
 
   /**
@@ -68,34 +64,35 @@ final class DecisionReplay {
   }
 
   /** Reads what a group's log has after {@code fork}, and changes nothing. */
-  LogSummary readLog(NodeClient leader, int groupId, LogFork fork) throws IOException {
+  LogSummary readLog(ExcludedGroup group, LogFork fork) throws IOException {
     boolean isComplete = true;
     long metadataVersion = -1;
-    try (NodeSession session = leader.openSession(REQUEST_TIMEOUT)) {
-      for (long position = 0; position >= 0; ) {
-        long requestedPosition = position;
-        UnshippedDecisions page =
-            UnshippedDecisions.decode(
-                session.sendRequest(
-                    FrameType.READ_UNSHIPPED_DECISIONS,
-                    target ->
-                        target
-                            .writeLong(fork.sharedEndPosition())
-                            .writeLong(requestedPosition)
-                            .writeInt(groupId)));
-        isComplete &= page.firstPosition() <= Math.max(requestedPosition, fork.sharedEndPosition());
-        metadataVersion = metadataVersion < 0 ? page.metadataVersion() : metadataVersion;
-        page.decisions().forEach(this::addDecision);
-        position = page.nextPosition();
+    for (long position = 0; position >= 0; ) {
+      UnshippedDecisions page = group.readDecisions(fork.sharedEndPosition(), position);
+      isComplete &= page.firstPosition() <= Math.max(position, fork.sharedEndPosition());
+      metadataVersion = metadataVersion < 0 ? page.metadataVersion() : metadataVersion;
+      for (Decision decision : page.decisions()) {
+        addDecision(decision, group.getGroupId());
       }
+      position = page.nextPosition();
     }
     return new LogSummary(isComplete, metadataVersion);
   }
 
-  private void addDecision(Decision decision) {
+  /** Adds the cancellations that a group's schedule remembers, which its log may no longer have. */
+  void readSchedule(ExcludedGroup group) throws IOException {
+    group.readCancelledTimers(
+        timer -> {
+          if (records.hasRecord(timer, group.getGroupId())) {
+            cancelledTimers.add(timer.toStoredMessage());
+          }
+        });
+  }
+
+  private void addDecision(Decision decision, int groupId) throws IOException {
     MessageId id = new MessageId(clusterId, decision.id());
     // A record that the cluster lacks is sent in its final state.
-    if (!records.mayHaveRecord(id)) {
+    if (!records.mayHaveOutcome(id, groupId)) {
       return;
     }
     StoredMessage timer = new StoredMessage(id, decision.deliverAtMs());
@@ -156,7 +153,7 @@ final class DecisionReplay {
     pendingDecisions.clear();
   }
 
-  /** Returns an empty string if the decision holds in the new primary too. */
+  /** Returns an empty string if the decision holds in the cluster too. */
   private static String awaitOutcome(PendingDecision pending) throws IOException {
     try {
       return pending.outcome().join();

@@ -29,6 +29,7 @@ import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.region.UnshippedDecisions;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.support.Retries;
 import java.io.Closeable;
@@ -69,9 +70,11 @@ final class ExcludedGroup implements Closeable {
 
     /** Returns the handle that the sender has received, also if the timer has fired. */
     @Nullable String findTimerHandle() {
-      return new StoredMessage(id, MessageRecord.getDeliverAtMs(getRecord(), 0))
-          .getTimerHandle()
-          .orElse(null);
+      return toStoredMessage().getTimerHandle().orElse(null);
+    }
+
+    StoredMessage toStoredMessage() {
+      return new StoredMessage(id, MessageRecord.getDeliverAtMs(getRecord(), 0));
     }
 
     GroupAdoption.Omission toOmission(String cause) {
@@ -282,6 +285,14 @@ final class ExcludedGroup implements Closeable {
 
   private Page<FoundMessage> readMessagePage(FindMessagesRequest search) throws IOException {
     return Page.decode(session.sendRequest(FrameType.FIND_MESSAGES, search), FoundMessage::decode);
+  }
+
+  /** Reads a page of the log's decisions after {@code forkPosition}; the first has position 0. */
+  UnshippedDecisions readDecisions(long forkPosition, long position) throws IOException {
+    return UnshippedDecisions.decode(
+        session.sendRequest(
+            FrameType.READ_UNSHIPPED_DECISIONS,
+            target -> target.writeLong(forkPosition).writeLong(position).writeInt(getGroupId())));
   }
 
   /** Visits the timers that are neither cancelled nor fired, by due time. */

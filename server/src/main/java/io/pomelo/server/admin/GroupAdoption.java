@@ -53,7 +53,7 @@ public final class GroupAdoption implements Closeable {
   /**
    * Something that was not sent, or whose acknowledged outcome does not hold in the cluster.
    *
-   * @param id a message id, a timer handle, or a range of offsets
+   * @param id a message id, a timer handle, a range of offsets, or a description of several timers
    */
   public record Omission(String id, String topic, String key, String cause) {}
 
@@ -226,7 +226,8 @@ public final class GroupAdoption implements Closeable {
         Sender sender = new Sender(producer, listener, topics)) {
       sender.omissions.addAll(selected.listOmissions());
       if (!shared.isFenced()) {
-        sender.omissions.addAll(MovedOutcomes.repeatCancellations(group, records, producer));
+        sender.omissions.addAll(
+            MovedOutcomes.repeatDecisions(group, records, client.newAdminClient(), producer));
       }
       selected.readMessages(sender::sendRecord);
       for (StoredRecord held : heldMessages) {
@@ -240,6 +241,14 @@ public final class GroupAdoption implements Closeable {
       selected.readMessages(sender::sendRecord);
       sender.awaitSends(0);
       group.checkUnchanged(/* excludes= */ false);
+      sender.uncertainCountsByTopic.forEach(
+          (topic, count) ->
+              sender.omissions.add(
+                  new Omission(
+                      count + " moved timers",
+                      topic,
+                      "",
+                      "they were sent because the cluster lacks them; if it has had one and cancelled it, cancel its new handle too")));
       return new Result(
           sender.messageCount, sender.timerCount, topics.listCreatedNames(), sender.omissions);
     }
@@ -276,6 +285,7 @@ public final class GroupAdoption implements Closeable {
     private final Set<MessageId> visitedTimerIds = new HashSet<>();
 
     final List<Omission> omissions = new ArrayList<>();
+    final Map<String, Long> uncertainCountsByTopic = new LinkedHashMap<>();
     long messageCount;
     long timerCount;
 
@@ -301,6 +311,9 @@ public final class GroupAdoption implements Closeable {
       if (topics.isDeleted(topic)) {
         omissions.add(stored.toOmission("the topic was deleted after the failover"));
         return;
+      }
+      if (handle != null && records.mayHaveDeletedRecord(stored, group.getGroupId())) {
+        uncertainCountsByTopic.merge(topic.name(), 1L, Long::sum);
       }
       // The topic may have another id here, which would make a consumer skip the retry.
       Map<String, String> properties = new LinkedHashMap<>(MessageRecord.getProperties(record, 0));

@@ -1,7 +1,6 @@
 package io.pomelo.server.admin;
 
 import io.pomelo.client.AdminClient;
-import io.pomelo.client.CancelResult;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.Producer;
 import io.pomelo.protocol.inspection.MessageState;
@@ -19,28 +18,43 @@ import java.util.Objects;
 final class MovedOutcomes {
   private MovedOutcomes() {}
 
-  /** Returns the cancelled timers that have fired in the cluster. */
-  static List<GroupAdoption.Omission> repeatCancellations(
-      ExcludedGroup group, ClusterRecords records, Producer producer) throws IOException {
+  /** Returns the outcomes that do not hold in the cluster, or that cannot be read. */
+  static List<GroupAdoption.Omission> repeatDecisions(
+      ExcludedGroup group, ClusterRecords records, AdminClient admin, Producer producer)
+      throws IOException {
     List<GroupAdoption.Omission> omissions = new ArrayList<>();
-    group.readCancelledTimers(
-        timer -> {
-          String handle = timer.findTimerHandle();
-          if (handle != null
-              && records.hasRecord(timer, group.getGroupId())
-              && producer.cancelTimer(handle) != CancelResult.CANCELLED) {
-            omissions.add(timer.toOmission("it was cancelled, and has fired in the cluster"));
-          }
-        });
+    if (!group.getContents().hasMoved()) {
+      return omissions;
+    }
+    DecisionReplay replay = new DecisionReplay(group.getClusterId(), admin, records);
+    if (!replay.readLog(group, LogFork.ofEntry(0)).isComplete()) {
+      omissions.add(
+          new GroupAdoption.Omission(
+              "earlier cancellations",
+              "",
+              "",
+              "the log of group %d has lost its beginning, so a moved timer that the group has cancelled and purged can still fire in the cluster"
+                  .formatted(group.getGroupId())));
+    }
+    replay.readSchedule(group);
+    for (RegionRejoin.Conflict conflict : replay.replayDecisions(producer)) {
+      omissions.add(
+          new GroupAdoption.Omission(
+              conflict.id(),
+              "",
+              "",
+              "the group's decision is '%s', but the cluster's outcome is '%s'"
+                  .formatted(conflict.decision(), conflict.outcome())));
+    }
     return omissions;
   }
 
   /** Commits the cluster's copy of {@code record} if only the adopted group has committed it. */
-  static void repeatCommit(StoredRecord record, AdminClient admin) {
+  static void repeatCommit(StoredRecord record, AdminClient admin) throws IOException {
     if (record.found().state() != MessageState.HALF
         && MessageRecord.hasFlag(record.getRecord(), 0, MessageRecord.FLAG_TRANSACTIONAL)) {
-      MessageDetails copy = admin.getMessages().getMessage(record.id().toString());
-      if (copy.state() == MessageState.HALF) {
+      MessageDetails copy = ClusterRecords.findMessage(admin, record.id());
+      if (copy != null && copy.state() == MessageState.HALF) {
         admin.commitTransaction(Objects.requireNonNull(copy.transactionId()));
       }
     }

@@ -194,9 +194,7 @@ public final class RegionRejoin implements Closeable {
     for (ExcludedGroup group : groups) {
       int groupId = group.getGroupId();
       LogFork fork = forksByGroupId.getOrDefault(groupId, LogFork.ofEntry(0));
-      RegionView.Member leader = Objects.requireNonNull(leadersByGroupId.get(groupId));
-      DecisionReplay.LogSummary summary =
-          replay.readLog(view.connector().createClient(leader.getAddress()), groupId, fork);
+      DecisionReplay.LogSummary summary = replay.readLog(group, fork);
       if (!summary.isComplete()) {
         uncheckedGroupIds.add(groupId);
       } else {
