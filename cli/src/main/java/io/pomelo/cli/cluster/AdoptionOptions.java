@@ -63,6 +63,7 @@ final class AdoptionOptions {
       for (String line : Files.readAllLines(handleFile)) {
         String[] columns = line.split("\t", 2);
         earlierHandles.put(columns[0], columns[columns.length - 1]);
+        earlierHandles.putIfAbsent(columns[columns.length - 1], columns[0]);
       }
     }
     try (Writer handles =
@@ -78,8 +79,8 @@ final class AdoptionOptions {
             }
 
             @Override
-            public @Nullable String findNewHandle(String oldHandle) {
-              return earlierHandles.get(oldHandle);
+            public @Nullable String findOtherHandle(String handle) {
+              return earlierHandles.get(handle);
             }
           });
     }

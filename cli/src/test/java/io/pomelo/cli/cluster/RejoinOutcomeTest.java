@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.pomelo.client.AdminClient;
+import io.pomelo.client.CancelResult;
 import io.pomelo.client.Message;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
+import io.pomelo.client.SendResult;
 import io.pomelo.client.SubscriptionTotals;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionProducer;
@@ -26,10 +28,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -184,10 +188,78 @@ class RejoinOutcomeTest {
           .map(MessageDetails::key)
           .hasSize(3 * KEY_COUNT)
           .doesNotHaveDuplicates();
-      assertThat(admin.getMessages().findScheduledTimers(MessageQuery.ALL).readPage(100))
+      assertThat(listTimers(admin))
           .map(MessageDetails::key)
           .containsExactlyInAnyOrderElementsOf(
               IntStream.range(KEY_COUNT, 3 * KEY_COUNT).mapToObj(index -> "key-" + index).toList());
+    }
+  }
+
+  /** A cancellation holds until the timer fires, which is a few milliseconds after its due time. */
+  @Test
+  void rejoinListsExactlyTheCancelledTimersThatHaveFiredInTheNewPrimary() throws Exception {
+    startPrimary(1);
+    addStandby();
+    List<String> cancelledHandles = new ArrayList<>();
+    try (PomeloClient client = openClient(first);
+        Producer producer = client.newProducer()) {
+      Instant firstDueTime = Instant.now().plusSeconds(25);
+      List<CompletableFuture<SendResult>> sends = new ArrayList<>();
+      for (int index = 0; index < 200; index++) {
+        Instant dueTime = firstDueTime.plusMillis(10L * index);
+        sends.add(producer.sendAsync(createMessage("key-" + index, "").deliverAt(dueTime).build()));
+      }
+      List<String> handles =
+          sends.stream().map(send -> send.join().getTimerHandle().orElseThrow()).toList();
+      awaitShippedLog(0);
+      second.killNodes(second.listNodeIds());
+      List<CompletableFuture<CancelResult>> results = new ArrayList<>();
+      // This one precedes its due time.
+      results.add(producer.cancelTimerAsync(handles.getFirst()));
+      for (int index = 1; index < handles.size(); index++) {
+        Thread.sleep(
+            Duration.between(Instant.now(), firstDueTime.plusMillis(10L * index + index % 8)));
+        results.add(producer.cancelTimerAsync(handles.get(index)));
+      }
+      IntStream.range(0, handles.size())
+          .filter(index -> results.get(index).join() == CancelResult.CANCELLED)
+          .forEach(index -> cancelledHandles.add(handles.get(index)));
+    }
+    failOver();
+    try (PomeloClient client = openClient(second)) {
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptions()
+          .until(() -> listTimers(client.newAdminClient()).isEmpty());
+    }
+    first.restartNodes(first.listNodeIds());
+
+    assertThat(runRejoin("").get("conflicts").findValuesAsString("id"))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(cancelledHandles);
+  }
+
+  /** An interrupted rejoin in the other direction leaves such a file. */
+  @Test
+  void rejoinSendsNoCopyOfATimerThatTheClusterHas() throws Exception {
+    startPrimary(1);
+    try (PomeloClient client = openClient(first);
+        Producer producer = client.newProducer()) {
+      String original = producer.send(createTimer("order")).getTimerHandle().orElseThrow();
+      addAndStopStandby();
+      String copy = producer.send(createTimer("order")).getTimerHandle().orElseThrow();
+      producer.send(createTimer("other"));
+      Files.writeString(directory.resolve("handles"), original + "\t" + copy + "\n");
+    }
+    failOver();
+    first.restartNodes(first.listNodeIds());
+
+    runRejoin("");
+
+    try (PomeloClient client = openClient(second)) {
+      assertThat(listTimers(client.newAdminClient()))
+          .map(MessageDetails::key)
+          .containsExactlyInAnyOrder("order", "other");
     }
   }
 
@@ -300,6 +372,10 @@ class RejoinOutcomeTest {
         .stream()
         .map(message -> admin.getMessages().getMessage(message.messageId()))
         .toList();
+  }
+
+  private static List<MessageDetails> listTimers(AdminClient admin) {
+    return admin.getMessages().findScheduledTimers(MessageQuery.ALL).readPage(100);
   }
 
   private static TransactionProducer createProducer(PomeloClient client) {

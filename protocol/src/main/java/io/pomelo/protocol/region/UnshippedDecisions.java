@@ -16,16 +16,21 @@ import java.util.List;
  * @param firstPosition beyond the requested one if the log no longer has that
  * @param nextPosition -1 at the end of the log
  * @param metadataVersion the base version of the first metadata update in these entries, or -1
+ * @param firstTimestampMs that of the first of these entries, or -1
  */
 public record UnshippedDecisions(
-    long firstPosition, long nextPosition, long metadataVersion, List<Decision> decisions)
+    long firstPosition,
+    long nextPosition,
+    long metadataVersion,
+    long firstTimestampMs,
+    List<Decision> decisions)
     implements Encodable {
   /** The ordinal is the wire value. */
   public enum Kind {
     COMMIT,
     ROLLBACK,
     CANCEL,
-    /** Logged after the due time. It has had an effect only if the timer's transaction was open. */
+    /** Logged after the due time. It has had an effect only if the timer had not fired yet. */
     LATE_CANCEL;
 
     private static final List<Kind> KINDS = List.of(values());
@@ -65,12 +70,13 @@ public record UnshippedDecisions(
         source.readLong(),
         source.readLong(),
         source.readLong(),
+        source.readLong(),
         Wire.readList(source, Decision::decode));
   }
 
   @Override
   public void encode(ByteBuf target) {
     target.writeLong(firstPosition).writeLong(nextPosition).writeLong(metadataVersion);
-    Wire.writeList(target, decisions);
+    Wire.writeList(target.writeLong(firstTimestampMs), decisions);
   }
 }

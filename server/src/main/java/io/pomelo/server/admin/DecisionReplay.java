@@ -12,6 +12,7 @@ import io.pomelo.protocol.region.UnshippedDecisions.Decision;
 import io.pomelo.protocol.region.UnshippedDecisions.Kind;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -30,6 +31,9 @@ import java.util.stream.Stream;
  */
 final class DecisionReplay {
   private static final int MAX_PENDING_DECISIONS = 4096;
+
+  /** A timer that was due longer before the fork has fired in the shared log. */
+  private static final long MAX_FIRING_DELAY_MS = 5000;
 
   /**
    * What the unshipped entries of one log have told.
@@ -50,6 +54,9 @@ final class DecisionReplay {
   /** A later decision of the timer's transaction shows that it was open at the cancellation. */
   private final Map<MessageId, StoredMessage> lateCancellationsById = new HashMap<>();
 
+  /** The late cancellations whose timer is not known to have fired in their group. */
+  private final Map<MessageId, StoredMessage> unfiredTimersById = new LinkedHashMap<>();
+
   private final Map<String, String> producerGroupsByOpenId = new HashMap<>();
   private final List<PendingDecision> pendingDecisions = new ArrayList<>();
   private final Set<RegionRejoin.Conflict> conflicts = new LinkedHashSet<>();
@@ -67,12 +74,14 @@ final class DecisionReplay {
   LogSummary readLog(ExcludedGroup group, LogFork fork) throws IOException {
     boolean isComplete = true;
     long metadataVersion = -1;
+    long forkTimeMs = -1;
     for (long position = 0; position >= 0; ) {
       UnshippedDecisions page = group.readDecisions(fork.sharedEndPosition(), position);
       isComplete &= page.firstPosition() <= Math.max(position, fork.sharedEndPosition());
       metadataVersion = metadataVersion < 0 ? page.metadataVersion() : metadataVersion;
+      forkTimeMs = forkTimeMs < 0 ? page.firstTimestampMs() : forkTimeMs;
       for (Decision decision : page.decisions()) {
-        addDecision(decision, group.getGroupId());
+        addDecision(decision, group.getGroupId(), forkTimeMs);
       }
       position = page.nextPosition();
     }
@@ -89,7 +98,7 @@ final class DecisionReplay {
         });
   }
 
-  private void addDecision(Decision decision, int groupId) throws IOException {
+  private void addDecision(Decision decision, int groupId, long forkTimeMs) throws IOException {
     MessageId id = new MessageId(clusterId, decision.id());
     // A record that the cluster lacks is sent in its final state.
     if (!records.mayHaveOutcome(id, groupId)) {
@@ -101,6 +110,9 @@ final class DecisionReplay {
       cancelledTimers.add(timer);
     } else if (decision.kind() == Kind.LATE_CANCEL) {
       lateCancellationsById.put(id, timer);
+      if (decision.deliverAtMs() > forkTimeMs - MAX_FIRING_DELAY_MS) {
+        unfiredTimersById.put(id, timer);
+      }
     } else if (producerGroup == null || decision.producerGroups().matchesName(producerGroup)) {
       // The log also has the decisions that were refused, for a lack of permission or as conflicts.
       if (decisionsById.putIfAbsent(id, decision.kind()) == null) {
@@ -111,7 +123,36 @@ final class DecisionReplay {
 
   /** The cancellations come first, because a commit makes an overdue timer fire. */
   List<RegionRejoin.Conflict> replayDecisions(Producer producer) throws IOException {
-    for (StoredMessage timer : cancelledTimers) {
+    cancelTimers(cancelledTimers, producer);
+    for (Map.Entry<MessageId, Kind> decision : decisionsById.entrySet()) {
+      String id = decision.getKey().toString();
+      if (decision.getValue() == Kind.COMMIT) {
+        addPending(id, "commit", admin.commitTransactionAsync(id).thenApply(_ -> ""));
+      } else {
+        addPending(id, "rollback", admin.rollbackTransactionAsync(id).thenApply(_ -> ""));
+      }
+    }
+    awaitOutcomes();
+    return List.copyOf(conflicts);
+  }
+
+  /** Notes that {@code id} became visible after the fork, so no cancellation of it has held. */
+  void recordVisibleMessage(MessageId id) {
+    unfiredTimersById.remove(id);
+  }
+
+  /**
+   * Repeats the cancellations between a timer's due time and its firing, and returns all conflicts.
+   * Each message after the fork must have been passed to {@link #recordVisibleMessage}.
+   */
+  List<RegionRejoin.Conflict> replayLateCancellations(Producer producer) throws IOException {
+    cancelTimers(unfiredTimersById.values(), producer);
+    return List.copyOf(conflicts);
+  }
+
+  private void cancelTimers(Collection<StoredMessage> timers, Producer producer)
+      throws IOException {
+    for (StoredMessage timer : timers) {
       String handle = timer.getTimerHandle().orElse(null);
       if (handle != null) {
         addPending(
@@ -123,16 +164,6 @@ final class DecisionReplay {
       }
     }
     awaitOutcomes();
-    for (Map.Entry<MessageId, Kind> decision : decisionsById.entrySet()) {
-      String id = decision.getKey().toString();
-      if (decision.getValue() == Kind.COMMIT) {
-        addPending(id, "commit", admin.commitTransactionAsync(id).thenApply(_ -> ""));
-      } else {
-        addPending(id, "rollback", admin.rollbackTransactionAsync(id).thenApply(_ -> ""));
-      }
-    }
-    awaitOutcomes();
-    return List.copyOf(conflicts);
   }
 
   private void addPending(String id, String decision, CompletableFuture<String> outcome)

@@ -80,8 +80,8 @@ public final class GroupAdoption implements Closeable {
   public interface HandleListener {
     void onHandleReplaced(String oldHandle, String newHandle) throws IOException;
 
-    /** Returns the handle that an earlier run has passed with {@code oldHandle}, or null. */
-    default @Nullable String findNewHandle(String oldHandle) {
+    /** Returns the new or old handle that an earlier run has passed with {@code handle}. */
+    default @Nullable String findOtherHandle(String handle) {
       return null;
     }
   }
@@ -97,6 +97,7 @@ public final class GroupAdoption implements Closeable {
   private @Nullable OffsetRanges ranges;
 
   private Consumer<TopicKey> keyListener = _ -> {};
+  private Consumer<MessageId> visibleRecordListener = _ -> {};
 
   /** In log order, which is each key's order. They have no bodies. */
   private final List<StoredRecord> heldMessages = new ArrayList<>();
@@ -183,6 +184,11 @@ public final class GroupAdoption implements Closeable {
   /** {@code listener} learns the key of each message that is sent without a delay. */
   void setKeyListener(Consumer<TopicKey> listener) {
     keyListener = listener;
+  }
+
+  /** {@code listener} learns of each visible message that is read, whether it is sent or not. */
+  void setVisibleRecordListener(Consumer<MessageId> listener) {
+    visibleRecordListener = listener;
   }
 
   public void checkDecisions(Set<String> committedIds, Set<String> rolledBackIds) {
@@ -298,6 +304,9 @@ public final class GroupAdoption implements Closeable {
     void sendRecord(StoredRecord stored) throws IOException {
       TopicMetadata topic = stored.location().topic();
       ByteBuf record = stored.getRecord();
+      if (stored.found().state() == MessageState.VISIBLE) {
+        visibleRecordListener.accept(stored.id());
+      }
       if (records.hasRecord(stored, group.getGroupId())) {
         if (!shared.isFenced()) {
           MovedOutcomes.repeatCommit(stored, client.newAdminClient());
@@ -340,10 +349,10 @@ public final class GroupAdoption implements Closeable {
               new StoredMessage(stored.id(), deliverAtMs), producer.sendAsync(message)));
     }
 
-    /** The cluster may have been restored since that run. */
-    private boolean wasSentEarlier(String oldHandle) throws IOException {
-      String newHandle = listener.findNewHandle(oldHandle);
-      StoredMessage copy = newHandle == null ? null : StoredMessage.tryParseTimerHandle(newHandle);
+    /** The cluster may have been restored since that run, or have failed over to the original. */
+    private boolean wasSentEarlier(String handle) throws IOException {
+      String other = listener.findOtherHandle(handle);
+      StoredMessage copy = other == null ? null : StoredMessage.tryParseTimerHandle(other);
       return copy != null && records.hasSentRecord(copy.id());
     }
 

@@ -222,9 +222,9 @@ public final class RegionRejoin implements Closeable {
       adoption.selectRanges();
     }
     GroupAdoption.checkDecisions(listTransactions(), committedIds, rolledBackIds);
-    List<Conflict> conflicts;
+    DecisionReplay decisions = Objects.requireNonNull(replay);
     try (Producer producer = client.newProducer()) {
-      conflicts = Objects.requireNonNull(replay).replayDecisions(producer);
+      decisions.replayDecisions(producer);
     }
     List<GroupAdoption.Omission> omissions = new ArrayList<>();
     long messageCount = 0;
@@ -233,6 +233,7 @@ public final class RegionRejoin implements Closeable {
     Set<GroupAdoption.TopicKey> keys = new LinkedHashSet<>();
     for (GroupAdoption adoption : adoptions) {
       adoption.setKeyListener(keys::add);
+      adoption.setVisibleRecordListener(decisions::recordVisibleMessage);
       GroupAdoption.Result result =
           adoption.adoptGroup(
               selectOwnIds(adoption, committedIds),
@@ -242,6 +243,10 @@ public final class RegionRejoin implements Closeable {
       timerCount += result.timerCount();
       createdTopics.addAll(result.createdTopics());
       omissions.addAll(result.omissions());
+    }
+    List<Conflict> conflicts;
+    try (Producer producer = client.newProducer()) {
+      conflicts = decisions.replayLateCancellations(producer);
     }
     return new Result(
         messageCount,

@@ -46,6 +46,7 @@ final class UnshippedDecisionRead implements ReadCallback {
   private final Map<Integer, Consumer<ByteBuf>> metadataVisitors =
       MetadataCommands.createVisitors(this::recordMetadataUpdate);
   private long metadataVersion = -1;
+  private long firstTimestampMs = -1;
   private boolean isLookupPending;
   private boolean isStartingLookups;
 
@@ -94,6 +95,7 @@ final class UnshippedDecisionRead implements ReadCallback {
   /** An entry's cancellations come first, so a cancellation wins over a concurrent commit. */
   private void readEntry(ByteBuf entry) {
     long timestampMs = LogEntry.getTimestampMs(entry, 0);
+    firstTimestampMs = firstTimestampMs < 0 ? timestampMs : firstTimestampMs;
     EntryPayload.visitCommands(
         entry,
         CommandType.CANCEL_OWNED_TIMERS,
@@ -173,6 +175,7 @@ final class UnshippedDecisionRead implements ReadCallback {
             firstPosition,
             nextPosition < endPosition ? nextPosition : -1,
             metadataVersion,
+            firstTimestampMs,
             decisions));
   }
 
