@@ -223,10 +223,15 @@ public final class RegionAgent {
     if (request.type() == FrameType.READ_UNSHIPPED_DECISIONS) {
       Replica<Broker> leader =
           host.findBrokerReplica()
-              .filter(replica -> replica.isLeader() && store.isFenced())
+              .filter(Replica::isLeader)
+              .filter(
+                  replica ->
+                      store.isFenced()
+                          || replica.getStateMachine().getQueues().getExclusion().isExcluded())
               .orElseThrow(
                   () ->
-                      new PomeloException(ErrorCode.NOT_LEADER, "the node leads no fenced group"));
+                      new PomeloException(
+                          ErrorCode.NOT_LEADER, "the node leads no fenced or excluded group"));
       new UnshippedDecisionRead(request, body, leader).startRead();
     } else if (request.type() == FrameType.CHANGE_REGIONS) {
       ChangeRegionsRequest change = request.decodeBody(body, ChangeRegionsRequest::decode);
