@@ -91,7 +91,7 @@ public final class InspectionService implements BrokerComponent {
                         excludes,
                         listPrefixes(),
                         ownership.getLastHandoverPosition(),
-                        ownership.getVersion() != 0)));
+                        ownership.getVersion())));
   }
 
   private List<QueuePrefix> listPrefixes() {

@@ -64,7 +64,7 @@ public final class GroupExclusion implements BrokerComponent {
       boolean excludes,
       List<GroupContents.QueuePrefix> prefixes,
       long lastHandoverPosition,
-      boolean hasMoved) {
+      long ownershipVersion) {
     ClusterMetadata metadata = metadataSupplier.get();
     int groupId = context.groupId();
     GroupMetadata group = metadata.getTopology().findGroup(groupId);
@@ -85,7 +85,7 @@ public final class GroupExclusion implements BrokerComponent {
             metadata.getSubscriptions(),
             prefixes,
             lastHandoverPosition,
-            hasMoved));
+            ownershipVersion));
   }
 
   public boolean isExcluded() {

@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param prefixes of the queues that a move or a merge has given a prefix
  * @param lastHandoverPosition no record from this log position on has left the group; 0 if none has
- * @param hasMoved whether the group has ever gained or lost a shard
+ * @param ownershipVersion the record id of the group's last gain or loss of a shard, or 0
  */
 public record GroupContents(
     RecordIdRanges recordIds,
@@ -19,7 +19,7 @@ public record GroupContents(
     SubscriptionTable subscriptions,
     List<QueuePrefix> prefixes,
     long lastHandoverPosition,
-    boolean hasMoved)
+    long ownershipVersion)
     implements Encodable {
   /**
    * The offsets of a queue that are not in the order of the group's log.
@@ -48,7 +48,7 @@ public record GroupContents(
         SubscriptionTable.decode(source),
         Wire.readList(source, QueuePrefix::decode),
         source.readLong(),
-        source.readBoolean());
+        source.readLong());
   }
 
   @Override
@@ -56,6 +56,6 @@ public record GroupContents(
     recordIds.encode(target);
     subscriptions.encode(target.writeLong(metadataVersion));
     Wire.writeList(target, prefixes);
-    target.writeLong(lastHandoverPosition).writeBoolean(hasMoved);
+    target.writeLong(lastHandoverPosition).writeLong(ownershipVersion);
   }
 }

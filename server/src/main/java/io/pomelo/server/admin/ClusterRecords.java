@@ -5,6 +5,7 @@ import io.pomelo.client.MessageDetails;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.inspection.GroupContents;
 import io.pomelo.protocol.inspection.RecordIdRanges;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class ClusterRecords {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
 
-  private record FencedLog(RecordIdRanges recordIds, LogFork fork) {}
+  private record FencedLog(RecordIdRanges recordIds, LogFork fork, long ownershipVersion) {}
 
   private final AdminClient admin;
   private final Map<Integer, RecordIdRanges> rangesByGroupId = new HashMap<>();
   private final Map<Integer, Long> handoverPositionsByGroupId = new HashMap<>();
+  private final Map<Integer, Set<Integer>> queueIdsByGroupId = new HashMap<>();
   private final Map<Integer, FencedLog> fencedLogsByGroupId = new HashMap<>();
 
   /** Asks the leader of each of the cluster's groups. */
@@ -47,6 +50,7 @@ final class ClusterRecords {
             try (ExcludedGroup leader =
                 ExcludedGroup.connectToLeader(connector, addresses, group.groupId())) {
               rangesByGroupId.put(group.groupId(), leader.getContents().recordIds());
+              queueIdsByGroupId.put(group.groupId(), leader.listQueueIds());
               handoverPositionsByGroupId.put(
                   group.groupId(), leader.getContents().lastHandoverPosition());
             }
@@ -59,8 +63,9 @@ final class ClusterRecords {
   }
 
   /** Adds a fenced group that the standby had copied up to {@code fork}. */
-  void addFencedLog(int groupId, RecordIdRanges recordIds, LogFork fork) {
-    fencedLogsByGroupId.put(groupId, new FencedLog(recordIds, fork));
+  void addFencedLog(int groupId, GroupContents contents, LogFork fork) {
+    fencedLogsByGroupId.put(
+        groupId, new FencedLog(contents.recordIds(), fork, contents.ownershipVersion()));
   }
 
   /** Returns false if the log of the group that has issued {@code id} lacks it in the cluster. */
@@ -98,7 +103,8 @@ final class ClusterRecords {
     }
     if (!mayHaveRecord(id)) {
       // A move waits only for the target's standby, so the cluster may have just the copy.
-      return mayHaveCopy(record, holder) && searchRecord(id);
+      return mayHaveCopy(record, holder)
+          && (hasActiveCopy(record, holderId, holder) || searchRecord(id));
     }
     FencedLog origin = fencedLogsByGroupId.get(id.groupId());
     return (origin == null ? isIssued(id) : isShared(origin, id.position())) || searchRecord(id);
@@ -124,6 +130,15 @@ final class ClusterRecords {
             && ranges.findPosition(id.position())
                 >= handoverPositionsByGroupId.getOrDefault(id.groupId(), Long.MAX_VALUE);
     return hasStayed || (mayHaveRecord(id) && searchRecord(id));
+  }
+
+  /** Returns true only if the cluster has the copy and its move's decision, and has kept both. */
+  private boolean hasActiveCopy(StoredRecord record, int holderId, FencedLog holder) {
+    return isShared(holder, record.found().position())
+        && isShared(holder, holder.ownershipVersion())
+        && queueIdsByGroupId
+            .getOrDefault(holderId, Set.of())
+            .contains(record.location().queue().queueId());
   }
 
   private static boolean mayHaveCopy(StoredRecord record, FencedLog holder) {

@@ -185,6 +185,10 @@ final class ExcludedGroup implements Closeable {
     return queuesById.values();
   }
 
+  Set<Integer> listQueueIds() {
+    return Set.copyOf(queuesById.keySet());
+  }
+
   List<TopicMetadata> listTopics() {
     return description.topics();
   }

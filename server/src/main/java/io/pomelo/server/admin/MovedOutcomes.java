@@ -23,7 +23,7 @@ final class MovedOutcomes {
       ExcludedGroup group, ClusterRecords records, AdminClient admin, Producer producer)
       throws IOException {
     List<GroupAdoption.Omission> omissions = new ArrayList<>();
-    if (!group.getContents().hasMoved()) {
+    if (group.getContents().ownershipVersion() == 0) {
       return omissions;
     }
     DecisionReplay replay = new DecisionReplay(group.getClusterId(), admin, records);

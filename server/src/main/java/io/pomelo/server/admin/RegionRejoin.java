@@ -2,6 +2,7 @@ package io.pomelo.server.admin;
 
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
+import io.pomelo.protocol.inspection.GroupContents;
 import io.pomelo.protocol.inspection.RecordIdRanges;
 import io.pomelo.protocol.region.Region;
 import io.pomelo.protocol.region.RegionPlan;
@@ -148,12 +149,12 @@ public final class RegionRejoin implements Closeable {
       groups.add(
           ExcludedGroup.connectToLeader(
               view.connector(), List.of(leader.getValue().getAddress()), groupId));
-      RecordIdRanges recordIds = groups.getLast().getContents().recordIds();
-      findFork(groupId, recordIds, records)
+      GroupContents contents = groups.getLast().getContents();
+      findFork(groupId, contents.recordIds(), records)
           .ifPresent(
               fork -> {
                 forksByGroupId.put(groupId, fork);
-                records.addFencedLog(groupId, recordIds, fork);
+                records.addFencedLog(groupId, contents, fork);
               });
     }
     long metadataVersion = readUnshippedEntries(records, forksByGroupId);
