@@ -52,3 +52,7 @@ Descriptors and disk use level off. Memory rose by 0.9 GiB when the group took i
 - The removal copied the archived history of only about one of 14,600 queues a second. It ended when that history expired.
 - A first failover run is void: the cut came before the script had created its topic.
 - `bench run --html` fails after its report on a machine whose JDK cannot load a font; the cause was not examined.
+
+## 35 minutes on 0.5.0
+
+The second question again, since the log now has [holes](log-holes.md), and moves and quotas have changed. The machines and the workload are the same.
