@@ -66,6 +66,7 @@ class CodecPropertyTest {
           "PeerHello",
           "ProgressReplacement",
           "ReserveQueuesRequest",
+          "RegionReport",
           "SignedCommit",
           "SubscriptionChanges",
           "SynchronizeGroupRequest",

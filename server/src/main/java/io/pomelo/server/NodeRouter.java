@@ -497,7 +497,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
     }
   }
 
-  /** The table comes from the controller's probes, and from the log, which outlasts a restart. */
+  /** The table comes from probes, region reports and the log, which outlasts a restart. */
   private void adoptSettings(SettingTable candidate) {
     if (candidate.version() > settings.version()) {
       if (!candidate.valuesByKey().equals(settings.valuesByKey())) {
@@ -559,6 +559,8 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
       }
       brokerWatch.poll(replicas.getBrokerReplica());
       replicas.findControllerReplica().ifPresent(controllerWatch::poll);
+    } else {
+      adoptSettings(regions.getReportedSettings());
     }
   }
 

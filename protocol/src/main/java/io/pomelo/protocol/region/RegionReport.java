@@ -3,6 +3,7 @@ package io.pomelo.protocol.region;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.SettingTable;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.NodeDescriptor;
 import java.util.Optional;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     a query, and from a node of release 0.4.0
  * @param storeFailure why the broker's replica cannot use its group's object store; empty if it
  *     can, and from a node of release 0.4.0
+ * @param settings those that the broker's replica has applied; empty from a node of release 0.4.0
  */
 public record RegionReport(
     NodeDescriptor node,
@@ -29,7 +31,8 @@ public record RegionReport(
     @Nullable ReplicaReport controller,
     @Nullable RegionPlan plan,
     @Nullable Topology topology,
-    String storeFailure)
+    String storeFailure,
+    SettingTable settings)
     implements Encodable {
   /** {@code groupId} is that of the node, or {@link Region#CONTROLLER}. */
   public Optional<ReplicaReport> findReplica(int groupId) {
@@ -46,7 +49,8 @@ public record RegionReport(
         source.readBoolean() ? ReplicaReport.decode(source) : null,
         source.readBoolean() ? RegionPlan.decode(source) : null,
         source.isReadable() && source.readBoolean() ? Topology.decode(source) : null,
-        source.isReadable() ? Wire.readString(source) : "");
+        source.isReadable() ? Wire.readString(source) : "",
+        source.isReadable() ? SettingTable.decode(source) : SettingTable.EMPTY);
   }
 
   @Override
@@ -62,5 +66,6 @@ public record RegionReport(
     Wire.writeOptional(target, plan);
     Wire.writeOptional(target, topology);
     Wire.writeString(target, storeFailure);
+    settings.encode(target);
   }
 }

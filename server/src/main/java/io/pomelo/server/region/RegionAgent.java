@@ -13,6 +13,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.SettingTable;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.BootstrapPlan;
@@ -308,6 +309,11 @@ public final class RegionAgent {
       coordinator = new RegionCoordinator(leader, store, gossip, clock);
     }
     return Optional.ofNullable(coordinator);
+  }
+
+  /** Returns the newest settings of other nodes, for a spare that no controller probes. */
+  public SettingTable getReportedSettings() {
+    return gossip.getReportedSettings();
   }
 
   public void poll() {

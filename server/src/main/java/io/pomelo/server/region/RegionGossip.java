@@ -8,6 +8,7 @@ import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.SettingTable;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.region.ExchangeRegionsRequest;
@@ -51,6 +52,7 @@ final class RegionGossip {
 
   private long startupDeadlineMs;
   private int roundCount;
+  private SettingTable reportedSettings = SettingTable.EMPTY;
 
   RegionGossip(RegionStore store, RegionHost host, NodeRequestSender sender, Clock clock) {
     this.store = store;
@@ -72,6 +74,10 @@ final class RegionGossip {
     return Optional.ofNullable(reportsByPeerId.get(nodeId))
         .filter(timed -> timed.receiveTimeMs() >= timeMs)
         .map(TimedReport::report);
+  }
+
+  SettingTable getReportedSettings() {
+    return reportedSettings;
   }
 
   private static int toPeerId(NodeDescriptor node, boolean isRemote) {
@@ -171,6 +177,12 @@ final class RegionGossip {
     reportsByPeerId.put(peerId, new TimedReport(report, clock.getMonotonicMs()));
     if (report.plan() != null) {
       store.adoptPlan(report.plan());
+    }
+    // The table versions of two histories are not comparable.
+    if (!report.isFenced()
+        && report.version().failoverEpoch() == store.getPlan().version().failoverEpoch()
+        && report.settings().version() > reportedSettings.version()) {
+      reportedSettings = report.settings();
     }
     boolean isRemote = RemoteNodeIds.isRemote(peerId);
     if (report.clusterId() == null) {

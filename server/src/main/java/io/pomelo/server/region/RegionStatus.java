@@ -2,6 +2,7 @@ package io.pomelo.server.region;
 
 import io.pomelo.broker.Broker;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.SettingTable;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
@@ -70,7 +71,10 @@ final class RegionStatus {
         exchange.clusterId() == null ? findAppliedTopology().orElse(null) : null,
         host.findBrokerReplica()
             .map(replica -> replica.getStateMachine().getArchive().findUploadFailure())
-            .orElse(""));
+            .orElse(""),
+        host.findBrokerReplica()
+            .map(replica -> replica.getStateMachine().getMetadata().getSettings())
+            .orElse(SettingTable.EMPTY));
   }
 
   private Optional<Topology> findAppliedTopology() {

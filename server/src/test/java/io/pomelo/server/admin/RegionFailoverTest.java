@@ -3,6 +3,7 @@ package io.pomelo.server.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.protocol.metadata.SettingTable;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.region.Region;
 import io.pomelo.protocol.region.RegionPlan;
@@ -49,7 +50,8 @@ class RegionFailoverTest {
               replica,
               plan,
               /* topology= */ null,
-              /* storeFailure= */ ""));
+              /* storeFailure= */ "",
+              SettingTable.EMPTY));
     }
 
     RegionFailover failover =

@@ -2,6 +2,7 @@ package io.pomelo.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.protocol.metadata.SettingTable;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.region.Region;
 import io.pomelo.protocol.region.RegionPlan;
@@ -52,7 +53,8 @@ class RegionViewTest {
               groupId == 0 ? replica : null,
               plan,
               /* topology= */ null,
-              /* storeFailure= */ ""));
+              /* storeFailure= */ "",
+              SettingTable.EMPTY));
     }
     return new RegionView(NodeConnector.UNSECURED, clusterId, plan, reports);
   }
