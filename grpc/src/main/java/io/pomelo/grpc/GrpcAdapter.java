@@ -19,6 +19,7 @@ import io.pomelo.grpc.transport.GrpcServer;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.security.ConnectionLogin;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,14 @@ public final class GrpcAdapter implements AutoCloseable {
     gateway = options.createGateway(runtime, this::hasConnections);
     connections =
         new GrpcConnections(
-            runtime, gateway.getClock(), gateway::isGroupTimeKnown, pauses, options.bufferBytes());
+            runtime,
+            gateway.getClock(),
+            () ->
+                gateway.isGroupTimeKnown()
+                    ? OptionalLong.of(gateway.getWallTimeMs())
+                    : OptionalLong.empty(),
+            pauses,
+            options.bufferBytes());
     BatchingProducer producer =
         new BatchingProducer(gateway.getCluster(), options.createProducerOptions());
     transactions = new GrpcTransactionService(gateway, options.createProducerOptions());

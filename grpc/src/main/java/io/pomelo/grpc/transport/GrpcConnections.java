@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,16 +38,12 @@ public final class GrpcConnections {
   public GrpcConnections(
       ClientRuntime runtime,
       Clock groupClock,
-      BooleanSupplier isGroupTimeKnown,
+      Supplier<OptionalLong> groupTimeMs,
       PauseDetector pauses,
       long bufferBytes) {
     this.pauses = pauses;
     clock = groupClock;
-    groupTimeMs =
-        () ->
-            isGroupTimeKnown.getAsBoolean()
-                ? OptionalLong.of(groupClock.getWallTimeMs())
-                : OptionalLong.empty();
+    this.groupTimeMs = groupTimeMs;
     requestBudget = new ByteBudget(bufferBytes);
     responseBudget = new ByteBudget(bufferBytes);
     stallCheck = new PeriodicTask(runtime, STALL_CHECK_INTERVAL, this::endStalledCalls);
