@@ -12,3 +12,17 @@
 
 - **Limit of the comparison:** The run on 13 cores also had commit 45d57836, which changed how locks of moved queues are answered. It had no timeout that closed a connection.
 - **Test:** None but that scenario. Its classifier still reports the first three cases as new.
+
+## Growth without a fault
+
+Two histories had a split, an added group, a rebalance and a removal, with default route intervals and stable addresses, at 12 sends a second for each stock producer. Nine nodes and all clients shared four cores of an overloaded machine.
+No send failed, and of about 280,000 deliveries, these were late.
+
+| Run | Late deliveries | Cause |
+|---|---|---|
+| 1 | 107 of a lite-pull consumer, 30 s | At the [proxy's reload](history-proxy-reload-disables-failover.md), the client replaced a closed channel without failing its pulls |
+| 1 | 4 of a gRPC simple consumer, 9.2 s | [Fixed](grpc-simple-consumer-waits-at-removed-node.md) before run 2 |
+| 1 | 3 of an orderly Remoting consumer, 6.1 s | The lock of a child timed out during its move. The client's next attempt followed its heartbeats to the added group's nodes, 3.6 s later |
+| 2 | 2 of an orderly Remoting consumer, 6.6 s | A member rebalanced during a split's delay, and did not get a queue's lock. It was then [refused the member list](remoting-timers-late-after-rebalance.md#what-remains) until the split |
+
+By reading, and without a test: while a home group has a running node but no majority, its stable addresses lead to no node, and routes keep that node as the master. Its moved queues then stop for Remoting clients behind the proxy.
