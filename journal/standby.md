@@ -7,7 +7,7 @@ cancellations, timer handles and consumer positions must work in the other regio
 
 **Invariants.**
 
-1. A standby replica's committed log is a prefix of its primary's. The primary keeps no log for it, and no acknowledgement waits for it.
+1. A standby replica's committed log is a prefix of its primary's. The primary keeps [only a bounded part of its log](bugs/rejoin-loses-freed-cancellations.md) for it, and no acknowledgement waits for it.
 2. Without a failover, at most one region applies entries beyond a handover, and it has every entry up to that handover.
 3. A failover begins a restore generation, so no id, term or metadata version repeats.
 4. A replica of the region that a failover has left is neither truncated nor replaced until its data has been delivered, and is then only renamed.

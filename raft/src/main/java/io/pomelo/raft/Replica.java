@@ -533,6 +533,7 @@ public final class Replica<M extends StateMachine> implements AutoCloseable {
       replaceGeneration(generation.directory());
     }
     region.poll();
+    positions.setStandbyPosition(region.getStandbyPosition());
     recovery.updateRecoveryEnd();
     if (node.getRoleState() instanceof Leader leader) {
       leader.recordAppliedPosition(getAppliedPosition());

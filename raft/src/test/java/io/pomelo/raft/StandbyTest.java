@@ -47,8 +47,40 @@ class StandbyTest {
     group.getNodes().forEach(SimulatedNode::stop);
   }
 
+  /** After a failover, a rejoin reads the decisions from that part of the log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unshippedLogStaysWithinTheAllowanceOfALaggingFollower(boolean isFenced) {
+    regions.assertConvergence();
+    long standbyPosition = regions.getStandbyNodes().getFirst().getStatus().endPosition();
+    regions.getStandbyNodes().forEach(SimulatedNode::cutPower);
+    fixture.setLoadEnabled(true);
+    long endPosition =
+        standbyPosition + SimulatedGroup.SMALL_OPTIONS.catchUpRetentionBytes() * 3 / 4;
+    group.runUntil(
+        "the log has grown",
+        30_000,
+        () ->
+            group
+                .findLeader()
+                .filter(node -> node.getStatus().endPosition() > endPosition)
+                .isPresent());
+    fixture.setLoadEnabled(false);
+    if (isFenced) {
+      regions.getPrimaryNodes().forEach(node -> node.getReplica().getRegion().fenceReplica());
+    }
+    group.runFor(10_000);
+    group.awaitLeader().getReplica().transferLeadership(-1, _ -> {});
+    group.runFor(10_000);
+
+    assertThat(regions.getPrimaryNodes())
+        .allSatisfy(
+            node ->
+                assertThat(node.getStatus().startPosition()).isLessThanOrEqualTo(standbyPosition));
+  }
+
   @Test
-  void absentStandbyKeepsNoLogAndCatchesUpBySnapshot() {
+  void absentStandbyKeepsNoLogBeyondTheAllowanceAndCatchesUpBySnapshot() {
     regions.assertConvergence();
     long standbyPosition = regions.getStandbyNodes().getFirst().getStatus().endPosition();
     regions.getStandbyNodes().forEach(SimulatedNode::cutPower);

@@ -292,9 +292,16 @@ public final class Quorum {
     return context.getTimeMs() - contactTimeMs < RaftTimeouts.MAX_ELECTION_MS;
   }
 
-  /** Returns the lowest retained position that a follower needs. */
+  /**
+   * Returns the lowest retained position that a follower or the standby region needs. A rejoin
+   * reads the decisions that were not shipped from there.
+   */
   long computeCatchUpPosition() {
     long position = log.getEndPosition();
+    long standbyPosition = positions.getStandbyPosition();
+    if (standbyPosition == 0 || standbyPosition >= log.getStartPosition()) {
+      position = Math.clamp(standbyPosition, log.getStartPosition(), position);
+    }
     for (Replicator replicator : replicators.values()) {
       if (replicator.getRequiredPosition() >= log.getStartPosition()) {
         position = Math.min(position, replicator.getRequiredPosition());

@@ -16,6 +16,7 @@ public final class LogPositions {
   private long leaderGeneration;
   private long leaderStartPosition;
   private long catchUpPosition;
+  private long standbyPosition;
   private boolean isLeaderLogCommitted;
   private long maxReportedPosition = Long.MAX_VALUE;
 
@@ -107,6 +108,15 @@ public final class LogPositions {
   }
 
   /** Returns the lowest position that a lagging follower needs; any replica may have to send it. */
+  /** See {@link io.pomelo.raft.machine.ReplicatedLog#getStandbyPosition}; 0 if it is unknown. */
+  public long getStandbyPosition() {
+    return standbyPosition;
+  }
+
+  public void setStandbyPosition(long standbyPosition) {
+    this.standbyPosition = standbyPosition;
+  }
+
   public long getCatchUpPosition() {
     return catchUpPosition;
   }
