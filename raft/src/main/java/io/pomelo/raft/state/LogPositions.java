@@ -107,7 +107,6 @@ public final class LogPositions {
     return leaderStartPosition;
   }
 
-  /** Returns the lowest position that a lagging follower needs; any replica may have to send it. */
   /** See {@link io.pomelo.raft.machine.ReplicatedLog#getStandbyPosition}; 0 if it is unknown. */
   public long getStandbyPosition() {
     return standbyPosition;
@@ -117,6 +116,7 @@ public final class LogPositions {
     this.standbyPosition = standbyPosition;
   }
 
+  /** Returns the lowest position that a lagging follower needs; any replica may have to send it. */
   public long getCatchUpPosition() {
     return catchUpPosition;
   }
