@@ -12,9 +12,11 @@ import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.SimulatedCluster;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.LogCapture;
+import io.pomelo.protocol.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** An idle cluster that has not finalized its upgrade from 0.4.0, and so records no departures. */
+/** Idle clusters with nodes of release 0.4.0, which record no departures. */
 class SpareReuseScenarioTest {
   private static final long TIMEOUT_NANOS = 60 * Kernel.SECOND;
 
@@ -22,7 +24,7 @@ class SpareReuseScenarioTest {
 
   @Test
   void replacedFounderJoinsNoOtherGroupAtFormatVersion4() {
-    SimulatedCluster cluster = startCluster();
+    SimulatedCluster cluster = startCluster(/* spareCount= */ 1);
     Machine founder = cluster.getMachines().getFirst();
     Runnable restart = Scenario.stopNode(founder);
     kernel.runUntil(
@@ -44,7 +46,35 @@ class SpareReuseScenarioTest {
         () -> cluster.getBrokerGroups().getFirst().getMachines().contains(founder));
   }
 
-  private SimulatedCluster startCluster() {
+  @ExpectedFailure(bug = "outdated-spare-replaces-member", message = "unassigned nodes")
+  @Test
+  void spareWithoutTheFormatVersionReplacesNoMember() {
+    SimulatedCluster cluster = startCluster(/* spareCount= */ 2);
+    Machine member = cluster.getMachines().get(3);
+    // It is in the zone of node 3, and would thus be preferred.
+    Machine outdatedSpare = cluster.getMachines().get(6);
+    List<Machine> upgradedMachines =
+        cluster.getMachines().stream().filter(machine -> !machine.equals(outdatedSpare)).toList();
+    upgradedMachines.forEach(machine -> machine.setMaxFormatVersion(FormatVersion.V5));
+    upgradedMachines.stream().map(Scenario::stopNode).toList().forEach(Runnable::run);
+    new ClusterOperator(kernel, cluster).repeatFinalization();
+    kernel.runUntil(
+        "the upgrade is final",
+        TIMEOUT_NANOS,
+        () ->
+            member.findReplicas().isPresent()
+                && Scenario.getReplica(member).getFormatVersion() == FormatVersion.V5);
+
+    Scenario.stopNode(member);
+    kernel.runUntil(
+        "node 3 is replaced", TIMEOUT_NANOS, () -> cluster.listUnassignedMachines().contains(member));
+
+    assertThat(cluster.listUnassignedMachines())
+        .as("unassigned nodes")
+        .containsExactlyInAnyOrder(member, outdatedSpare);
+  }
+
+  private SimulatedCluster startCluster(int spareCount) {
     LogCapture.installFilter();
     ReplicaLimits limits =
         new ReplicaLimits(
@@ -55,7 +85,7 @@ class SpareReuseScenarioTest {
         new SimulatedCluster(
             kernel,
             new ClusterSettings(2, Kernel.MILLISECOND, Kernel.MILLISECOND, 1 << 20, limits)
-                .withNodes(/* replicaCount= */ 3, /* spareCount= */ 1),
+                .withNodes(/* replicaCount= */ 3, spareCount),
             /* spareGroupCount= */ 0);
     cluster.getMachines().forEach(machine -> machine.setMaxFormatVersion(FormatVersion.V4));
     cluster.bootstrapNodes();
