@@ -10,6 +10,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.rocketmq.cluster.RouteService;
 import io.pomelo.rocketmq.remoting.RemotingException;
@@ -18,6 +19,7 @@ import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.remoting.ResponseCode;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -115,7 +117,9 @@ public final class TopicAdminService {
         .thenCompose(
             _ -> {
               int existingCount = countQueues(name);
-              if (existingCount != queueCount && !hasCountOfCreation(name, queueCount)) {
+              if (existingCount != queueCount
+                  && !hasCountOfCreation(name, queueCount)
+                  && !hasCountOfFormerBrokers(name, queueCount)) {
                 throw new RemotingException(
                     ResponseCode.ILLEGAL_OPERATION,
                     "topic '%s' exists with %d queues on this broker, not %d; a new count would move the keys of queue selectors, so only 'pomelo topic alter' changes it"
@@ -139,6 +143,16 @@ public final class TopicAdminService {
         metadata.getTopic(name).getQueueCount() - (long) queuesPerBroker * groupCount;
     return excessCount >= 0
         && excessCount <= metadata.getShards().listColocatedShards().size() - groupCount;
+  }
+
+  /** Queues keep their broker, so an added group serves none, and a substitute those of several. */
+  private boolean hasCountOfFormerBrokers(String name, int queuesPerBroker) {
+    ClusterMetadata metadata = gateway.getMetadata();
+    TopicMetadata topic = metadata.getTopic(name);
+    List<Integer> homeGroupIds =
+        topic.queueRanges().stream().map(QueueRange::homeGroupId).distinct().sorted().toList();
+    return !homeGroupIds.equals(BrokerNames.listPlacementGroupIds(metadata))
+        && queuesPerBroker == topic.getQueueCount() / homeGroupIds.size();
   }
 
   private CompletableFuture<RemotingResponse> confirmDeletion(RemotingRequest request) {

@@ -3,7 +3,6 @@ package io.pomelo.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.protocol.metadata.GroupStatus;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.util.Map;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.Test;
 class TopicUpdateScenarioTest {
   private final RemotingTopic topic = new RemotingTopic(1, 3);
 
-  @ExpectedFailure(bug = "update-topic-fails-after-add-group", message = "repeated update")
   @Test
   void countOfTheCreationStaysValidWhenTheGroupsChange() {
     assertThat(updateTopic(0, 4)).isEqualTo(ResponseCode.SUCCESS);
