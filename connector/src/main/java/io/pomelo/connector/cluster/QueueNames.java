@@ -125,6 +125,12 @@ public final class QueueNames {
     return updated == null ? queue : updated;
   }
 
+  /** Returns whether the name of {@code topic} is unused, or belongs to another topic. */
+  public boolean isDeleted(TopicMetadata topic) {
+    TopicMetadata current = metadataCache.getMetadata().findTopic(topic.name());
+    return current == null || current.topicId() != topic.topicId();
+  }
+
   /** See {@link BrokerNames#listOwnerGroupIds}. */
   public List<Integer> getOwnerGroupIds() {
     discardOutdatedEntries();

@@ -1,6 +1,5 @@
 package io.pomelo.rocketmq.consumer;
 
-import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.connector.cluster.LocalQueue;
 import io.pomelo.connector.message.EncodedMessage;
 import io.pomelo.protocol.consumer.QueueProgress;
@@ -95,23 +94,10 @@ final class Pull extends CompletableFuture<RemotingResponse> {
     deadlineNanos = arrivalNanos + wait.toNanos();
   }
 
-  /** Reports, after {@code wait}, that there is nothing new. */
-  static CompletableFuture<RemotingResponse> answerForRemovedQueue(
-      RemotingRequest request, ClientRuntime runtime, Duration wait) {
-    long offset = request.getLong("queueOffset");
-    CompletableFuture<RemotingResponse> response = new CompletableFuture<>();
-    runtime.schedule(
-        wait,
-        () ->
-            response.complete(
-                createResponse(
-                    ResponseCode.PULL_NOT_FOUND,
-                    offset,
-                    offset,
-                    offset,
-                    PullBalancer.MASTER_ID,
-                    List.of())));
-    return response;
+  /** Reports that nothing follows the client's {@code offset}. */
+  static RemotingResponse createEmptyResponse(long offset) {
+    return createResponse(
+        ResponseCode.PULL_NOT_FOUND, offset, offset, offset, PullBalancer.MASTER_ID, List.of());
   }
 
   /** Makes the client discard its buffered messages and continue at {@code nextOffset}. */

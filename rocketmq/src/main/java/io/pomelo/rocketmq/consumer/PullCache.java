@@ -75,6 +75,7 @@ final class PullCache implements NodeListener {
   private int streamId = NO_STREAM;
   private int lastStreamId;
   private int spentCreditBytes;
+  private long sweptMetadataVersion;
 
   /**
    * A waiting pull goes to {@code messageListener} when its tail grows or its wait ends, or to
@@ -261,7 +262,10 @@ final class PullCache implements NodeListener {
     budget.freeBytes -= byteCount;
   }
 
-  /** Ends expired waits, and drops the messages and unused tails of the previous interval. */
+  /**
+   * Ends expired waits and those in deleted topics, and drops the messages and unused tails of the
+   * previous interval.
+   */
   private boolean sweepTails() {
     while (evictionOrder.size() > addedSinceSweepCount) {
       evictMessage();
@@ -270,12 +274,15 @@ final class PullCache implements NodeListener {
     List<Integer> unusedQueueIds = new ArrayList<>();
     List<Pull> wokenPulls = new ArrayList<>();
     long nowNanos = gateway.getMonotonicNanos();
-
+    long metadataVersion = gateway.getMetadata().getVersion();
+    boolean hasMetadataChanged = metadataVersion != sweptMetadataVersion;
+    sweptMetadataVersion = metadataVersion;
     tailsByQueueId.forEach(
         (queueId, tail) -> {
           if (!tail.takeUsage()) {
             unusedQueueIds.add(queueId);
-          } else if (tail.hasExpiredPull(nowNanos)) {
+          } else if (tail.hasExpiredPull(nowNanos)
+              || (hasMetadataChanged && gateway.getQueues().isDeleted(tail.getQueue().topic()))) {
             tail.drainWaitingPulls(wokenPulls::add);
           }
         });

@@ -17,6 +17,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.metadata.AnnouncedQueues;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.rocketmq.consumer.ClientPositions.Position;
 import io.pomelo.rocketmq.consumer.OffsetCommitter.Origin;
 import io.pomelo.rocketmq.consumer.RestoredOffsets.ResolvedOffset;
@@ -60,6 +61,7 @@ final class PullService {
   private static final Duration RESERVATION_DELAY = Duration.ofSeconds(1);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration DELETION_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration REPLACED_QUEUES_WAIT = Duration.ofSeconds(1);
 
   /** The share of the cache's size that allows for one more unanswered pull. */
@@ -169,15 +171,14 @@ final class PullService {
     // A push consumer is refused, since it would store the offset of an empty response as its own.
     if (isAnnounced(topic, number) && !Pull.isFromPushConsumer(request, session)) {
       return countWhilePending(
-          Pull.answerForRemovedQueue(
-              request, gateway.getRuntime(), computeWait(request, session, topic, null)));
+          answerForMissingQueue(request, topic, computeWait(request, session, topic, null)));
     }
     LocalQueue queue = topic.findQueue(number);
     long clientOffset = Math.max(0, request.getLong("queueOffset"));
     Duration wait = computeWait(request, session, topic, queue);
     if (queue == null) {
       broadcastStarts.recordPull(session, request, clientOffset);
-      return countWhilePending(Pull.answerForRemovedQueue(request, gateway.getRuntime(), wait));
+      return countWhilePending(answerForMissingQueue(request, topic, wait));
     }
     long arrivalNanos = gateway.getMonotonicNanos();
     CompletableFuture<ResolvedOffset> resolution =
@@ -209,6 +210,27 @@ final class PullService {
                     : answerUnresolvedPull(request, session, failure.get()));
   }
 
+  /** Ends {@code wait} early if {@code topic} is deleted, since a new one may have the queue. */
+  private CompletableFuture<RemotingResponse> answerForMissingQueue(
+      RemotingRequest request, LocalTopic topic, Duration wait) {
+    long offset = request.getLong("queueOffset");
+    return awaitDeletion(topic.getMetadata(), wait)
+        .thenApply(_ -> Pull.createEmptyResponse(offset));
+  }
+
+  private CompletableFuture<Boolean> awaitDeletion(TopicMetadata topic, Duration timeout) {
+    if (timeout.compareTo(DELETION_POLL_INTERVAL) <= 0) {
+      return gateway.waitFor(timeout);
+    }
+    return gateway
+        .waitFor(DELETION_POLL_INTERVAL)
+        .thenCompose(
+            _ ->
+                gateway.getQueues().isDeleted(topic)
+                    ? CompletableFuture.completedFuture(true)
+                    : awaitDeletion(topic, timeout.minus(DELETION_POLL_INTERVAL)));
+  }
+
   private boolean isAnnounced(LocalTopic topic, long number) {
     return number >= topic.getNumberCount()
         && number
@@ -219,10 +241,11 @@ final class PullService {
   /** Like {@link #redirectToMaster}, a response without messages keeps the client's offset. */
   private CompletableFuture<RemotingResponse> answerUnresolvedPull(
       RemotingRequest request, ClientSession session, Throwable failure) {
+    long offset = request.getLong("queueOffset");
     return Failures.unwrapFailure(failure) instanceof RequestException e
             && e.isRetryable()
             && Pull.isFromPushConsumer(request, session)
-        ? Pull.answerForRemovedQueue(request, gateway.getRuntime(), RETRY_DELAY)
+        ? gateway.waitFor(RETRY_DELAY).thenApply(_ -> Pull.createEmptyResponse(offset))
         : CompletableFuture.failedFuture(failure);
   }
 
@@ -372,8 +395,8 @@ final class PullService {
   }
 
   /**
-   * Handles a closed or congested connection, a split, a reset and a deferral, and returns false if
-   * there is none.
+   * Handles a closed or congested connection, a deletion, a split, a reset and a deferral, and
+   * returns false if there is none.
    */
   private boolean tryServeWithoutReading(Pull pull) {
     RemotingConnection connection = pull.getSession().getConnection();
@@ -394,6 +417,7 @@ final class PullService {
     // The client may have abandoned this pull in a seek, so only its next one can be moved.
     if ((pull.isLongPoll() && offsets.getTracker().isRefused(pull))
         || offsets.getTracker().mayDiscardReset(pull)
+        || (pull.isLongPoll() && gateway.getQueues().isDeleted(pull.getQueue().topic()))
         || !tryUpdateQueue(pull)) {
       redirectToMaster(pull);
       return true;

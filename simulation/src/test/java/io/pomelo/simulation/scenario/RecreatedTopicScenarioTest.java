@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.TopicSettings;
 import io.pomelo.protocol.consumer.ResolvePullRequest.ConsumerKind;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.simulation.scenario.ScriptedRemotingClient.Subscriber;
@@ -21,7 +20,6 @@ class RecreatedTopicScenarioTest {
   private static final int SUBSCRIPTION_FLAG = 4;
   private static final int LITE_PULL_FLAG = 16;
 
-  @ExpectedFailure(bug = "recreated-topic-delays-remoting-timers", message = "pull after the deletion")
   @ParameterizedTest(name = "{0} at group {1}, recreated: {2}")
   @CsvSource({"PUSH,0,true", "PUSH,0,false", "PUSH,1,true", "LITE_PULL,0,true"})
   void deletionEndsAWaitingPull(ConsumerKind kind, int groupId, boolean isRecreated) {
