@@ -7,6 +7,7 @@ import io.pomelo.server.admin.ClusterView;
 import io.pomelo.server.admin.UpgradeFinalization;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -36,6 +37,14 @@ final class ClusterFinalizeUpgradeCommand implements Callable<Integer> {
     UpgradeFinalization finalization =
         UpgradeFinalization.prepareFinalization(
             ClusterView.fetchView(cluster.createConnector(), cluster.listAddresses()));
+    List<Integer> silentSpareIds = finalization.listSilentSpareIds();
+    if (!silentSpareIds.isEmpty()) {
+      output
+          .getErr()
+          .println(
+              "warning: spares %s do not answer; they replace no node unless they return with this release"
+                  .formatted(silentSpareIds));
+    }
     if (!finalization.isFinished()) {
       force.requireConfirmation(
           "Raise the format version to "

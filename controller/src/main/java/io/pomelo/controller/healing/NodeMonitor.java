@@ -62,7 +62,7 @@ public final class NodeMonitor {
     this.clock = clock;
     liveness = new NodeLiveness(this::getTimeMs);
     nextProbeTimeMs = getTimeMs();
-    policy = new ReplacementPolicy(catalog, liveness, nextProbeTimeMs);
+    policy = new ReplacementPolicy(catalog, liveness, log::getFormatVersion, nextProbeTimeMs);
   }
 
   /** Call it a few times a second. {@code plan} is what a spare needs to join. */

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -58,6 +59,9 @@ final class ReplacementPolicy {
   private final MetadataCatalog catalog;
   private final NodeLiveness liveness;
 
+  /** The controller's, which no group exceeds. */
+  private final IntSupplier formatVersion;
+
   /** The delay starts again after a pause, and after an outage, whose nodes return one by one. */
   private long outageTimeMs;
 
@@ -74,7 +78,9 @@ final class ReplacementPolicy {
   private List<NodeMetadata> availableSpares = List.of();
   private List<NodeDescriptor> founders = List.of();
 
-  ReplacementPolicy(MetadataCatalog catalog, NodeLiveness liveness, long nowMs) {
+  ReplacementPolicy(
+      MetadataCatalog catalog, NodeLiveness liveness, IntSupplier formatVersion, long nowMs) {
+    this.formatVersion = formatVersion;
     this.catalog = catalog;
     this.liveness = liveness;
     outageTimeMs = nowMs;
@@ -280,7 +286,7 @@ final class ReplacementPolicy {
         .toList();
   }
 
-  /** Returns the spares that answer, and have no replica. */
+  /** Returns the spares that answer, support the format version, and have no replica. */
   List<NodeMetadata> listAvailableSpares() {
     return listUnassignedNodes(NodeMetadata.NO_GROUP);
   }
@@ -297,6 +303,7 @@ final class ReplacementPolicy {
                 liveness
                     .findReport(node.nodeId())
                     .filter(report -> report.groupId() == groupId)
+                    .filter(report -> report.maxFormatVersion() >= formatVersion.getAsInt())
                     .filter(report -> report.topologyVersion() > 0 && !report.isDiverged())
                     .isPresent())
         .toList();

@@ -30,6 +30,11 @@ public record LeadershipTransfers(ClusterView view, Duration timeout) {
   /** Makes {@code targetNodeId} the leader of a group, or any follower if that is null. */
   public Transfer transferLeadership(int groupId, @Nullable Integer targetNodeId)
       throws IOException {
+    if (groupId == NodeMetadata.NO_GROUP) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "node " + targetNodeId + " is a spare or was replaced, and has no group to lead");
+    }
     List<NodeMetadata> members = view.listMembers(groupId);
     String groupName = ClusterView.describeGroup(groupId);
     if (members.isEmpty()) {

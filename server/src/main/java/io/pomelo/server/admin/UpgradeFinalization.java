@@ -114,6 +114,14 @@ public final class UpgradeFinalization {
     return listUnfinishedNodeIds(view).isEmpty();
   }
 
+  /** Returns the spares and replaced nodes whose release is unknown. */
+  public List<Integer> listSilentSpareIds() {
+    return view.plan().topology().listSpareNodes().stream()
+        .map(NodeMetadata::nodeId)
+        .filter(nodeId -> !view.reports().containsKey(nodeId))
+        .toList();
+  }
+
   /** Makes the upgrade final. The groups then follow the controller by themselves. */
   public void raiseControllerVersion(Duration timeout) throws IOException {
     Retries.runWithRetries(
@@ -163,7 +171,7 @@ public final class UpgradeFinalization {
   static List<ClusterHealth.Warning> listWarnings(
       ClusterView view, Optional<String> standbyAdvice) {
     if (!isPending(view)) {
-      return List.of();
+      return listOutdatedSpares(view);
     }
     List<Integer> outdatedIds = listOutdatedNodeIds(view);
     return List.of(
@@ -175,6 +183,30 @@ public final class UpgradeFinalization {
                     FormatVersion.CURRENT,
                     standbyAdvice.map(advice -> advice + ", and then ").orElse(""),
                     outdatedIds.isEmpty() ? "" : "upgrade nodes " + outdatedIds + ", and then ")));
+  }
+
+  /** A spare that was down during the finalization can return with an earlier release. */
+  private static List<ClusterHealth.Warning> listOutdatedSpares(ClusterView view) {
+    int formatVersion =
+        view.plan().topology().listBrokerNodes().stream()
+            .filter(node -> view.findReplica(node.groupId(), node).isPresent())
+            .mapToInt(node -> view.getVersion(node).groupFormatVersion())
+            .max()
+            .orElse(0);
+    List<Integer> spareIds =
+        view.plan().topology().listSpareNodes().stream()
+            .filter(spare -> view.reports().containsKey(spare.nodeId()))
+            .filter(spare -> view.getVersion(spare).maxFormatVersion() < formatVersion)
+            .map(NodeMetadata::nodeId)
+            .toList();
+    return spareIds.isEmpty()
+        ? List.of()
+        : List.of(
+            new ClusterHealth.Warning(
+                "spare_outdated",
+                spareIds,
+                "Spares %s run a release without format version %d, and replace no node until they are upgraded"
+                    .formatted(spareIds, formatVersion)));
   }
 
   private static List<Integer> listOutdatedNodeIds(ClusterView view) {

@@ -12,7 +12,6 @@ import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.SimulatedCluster;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.LogCapture;
-import io.pomelo.protocol.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -46,7 +45,6 @@ class SpareReuseScenarioTest {
         () -> cluster.getBrokerGroups().getFirst().getMachines().contains(founder));
   }
 
-  @ExpectedFailure(bug = "outdated-spare-replaces-member", message = "unassigned nodes")
   @Test
   void spareWithoutTheFormatVersionReplacesNoMember() {
     SimulatedCluster cluster = startCluster(/* spareCount= */ 2);
@@ -67,7 +65,9 @@ class SpareReuseScenarioTest {
 
     Scenario.stopNode(member);
     kernel.runUntil(
-        "node 3 is replaced", TIMEOUT_NANOS, () -> cluster.listUnassignedMachines().contains(member));
+        "node 3 is replaced",
+        TIMEOUT_NANOS,
+        () -> cluster.listUnassignedMachines().contains(member));
 
     assertThat(cluster.listUnassignedMachines())
         .as("unassigned nodes")
