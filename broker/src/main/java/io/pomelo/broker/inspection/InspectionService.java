@@ -25,6 +25,7 @@ import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.inspection.TimerCount;
+import io.pomelo.protocol.inspection.VersionedQuery;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.storage.compaction.ScanStatus;
 import io.pomelo.storage.index.IndexPart;
@@ -48,7 +49,7 @@ public final class InspectionService implements BrokerComponent {
   /** Whether a match is cancelled is known only at the end of its bucket, and most may be. */
   private static final int MAX_FILTERED_MATCHES = 4096;
 
-  private record PendingCount(Request request, TimerRangeCount count) {}
+  private record PendingCount(Request request, TimerRangeCount count, long metadataVersion) {}
 
   private final BrokerContext context;
   private final QueueTable queues;
@@ -79,7 +80,9 @@ public final class InspectionService implements BrokerComponent {
     dispatcher.registerLeaderHandler(
         FrameType.LOCATE_MESSAGE, LocateMessageRequest::decode, this::handleLocate);
     dispatcher.registerLeaderHandler(
-        FrameType.COUNT_TIMERS, CountTimersRequest::decode, this::handleCount);
+        FrameType.COUNT_TIMERS,
+        VersionedQuery.createDecoder(CountTimersRequest::decode),
+        this::handleCount);
     dispatcher.registerLeaderHandler(
         FrameType.DESCRIBE_EXCLUDED_GROUP,
         ByteBuf::readBoolean,
@@ -226,7 +229,9 @@ public final class InspectionService implements BrokerComponent {
         .startLookup();
   }
 
-  private void handleCount(Request request, CountTimersRequest count) {
+  private void handleCount(Request request, VersionedQuery<CountTimersRequest> body) {
+    layoutCheck.checkGroup(body.metadataVersion());
+    CountTimersRequest count = body.query();
     long fromMs = Math.max(count.fromMs(), count.cursor().major());
     List<TimerCount> counts = timers.countTimers(fromMs, count.toMs(), MAX_TIMER_COUNTS);
     if (count.isExact()
@@ -237,7 +242,9 @@ public final class InspectionService implements BrokerComponent {
       admitRequest();
       pendingCounts.add(
           new PendingCount(
-              request, timers.startRangeCount(fromMs, count.toMs(), MAX_TIMER_COUNTS)));
+              request,
+              timers.startRangeCount(fromMs, count.toMs(), MAX_TIMER_COUNTS),
+              body.metadataVersion()));
       context.requestPoll();
     } else {
       sendCounts(
@@ -266,11 +273,21 @@ public final class InspectionService implements BrokerComponent {
     }
   }
 
-  private static ScanStatus advanceCount(PendingCount pending) {
+  private ScanStatus advanceCount(PendingCount pending) {
     try {
       ScanStatus status = pending.count().advanceCount();
       if (status == ScanStatus.COMPLETE) {
-        sendCounts(pending.request(), pending.count().getCounts(), pending.count().findNextDueMs());
+        // A shard may have left during the count.
+        pending
+            .request()
+            .runOrRefuse(
+                () -> {
+                  layoutCheck.checkGroup(pending.metadataVersion());
+                  sendCounts(
+                      pending.request(),
+                      pending.count().getCounts(),
+                      pending.count().findNextDueMs());
+                });
       }
       return status;
     } catch (IOException e) {

@@ -9,6 +9,7 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.queue.LayoutCheck;
 import io.pomelo.broker.queue.OrderKey;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.shard.ImportedIds;
@@ -24,6 +25,7 @@ import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.CheckRelayReport;
+import io.pomelo.protocol.inspection.VersionedQuery;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
@@ -145,8 +147,14 @@ public final class TransactionService implements BrokerComponent {
         FrameType.DECIDE_TRANSACTIONS, DecideTransactionsRequest::decode, this::handleDecisions);
     dispatcher.registerLeaderHandler(
         FrameType.GRANT_CHECK_CREDITS, GrantCheckCreditsRequest::decode, this::handleGrantCredits);
+    LayoutCheck layoutCheck = new LayoutCheck(context.groupId(), queues);
     dispatcher.registerLeaderHandler(
-        FrameType.LIST_TRANSACTIONS, ListTransactionsRequest::decode, this::handleList);
+        FrameType.LIST_TRANSACTIONS,
+        VersionedQuery.createDecoder(ListTransactionsRequest::decode),
+        (request, list) -> {
+          layoutCheck.checkGroup(list.metadataVersion());
+          handleList(request, list.query());
+        });
     dispatcher.deferWhileFrozen(FrameType.DECIDE_TRANSACTIONS);
     dispatcher.registerLeaderHandler(
         FrameType.RELAY_CHECKS, TransactionList::decode, this::handleRelayedChecks);

@@ -20,9 +20,10 @@ import io.pomelo.client.inspection.ClusterConsumerGroupAdmin;
 import io.pomelo.client.inspection.ClusterDeadLetterAdmin;
 import io.pomelo.client.inspection.ClusterMessageAdmin;
 import io.pomelo.client.inspection.ClusterReachableGroups;
+import io.pomelo.client.inspection.LeaderRequests;
+import io.pomelo.client.inspection.TransactionListing;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.transaction.TransactionDecider;
-import io.pomelo.client.transaction.TransactionListing;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
@@ -232,8 +233,7 @@ public final class ClusterAdminClient implements AdminClient {
   @Override
   public CompletableFuture<List<OpenTransaction>> listTransactionsAsync(
       Predicate<OpenTransaction> filter, int maxCount) {
-    return cluster.submitOperation(
-        callback -> new TransactionListing(cluster, filter, maxCount, callback).start());
+    return new TransactionListing(new LeaderRequests(cluster), filter, maxCount).listTransactions();
   }
 
   @Override

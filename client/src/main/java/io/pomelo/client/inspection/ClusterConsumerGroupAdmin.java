@@ -53,12 +53,12 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
 
   @Override
   public CompletableFuture<List<SubscriptionTotals>> listSubscriptionsAsync() {
-    return requests.loadView().thenCompose(view -> readTotals(view, view.listAllGroupIds(), ""));
+    return readClusterTotals("");
   }
 
   @Override
   public CompletableFuture<List<SubscriptionTotals>> listSubscriptionsAsync(String consumerGroup) {
-    return requests.loadView().thenCompose(view -> readGroupTotals(view, consumerGroup));
+    return requests.readInLayout(view -> readGroupTotals(view, consumerGroup));
   }
 
   @Override
@@ -69,14 +69,12 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
   @Override
   public CompletableFuture<ConsumerGroupDescription> describeGroupAsync(
       String consumerGroup, int maxQueueCount) {
-    return requests
-        .loadView()
-        .thenCompose(
-            view ->
-                readGroupTotals(view, consumerGroup)
-                    .thenCompose(
-                        new GroupDescriber(requests, view, consumerGroup, maxQueueCount)
-                            ::describeGroup));
+    return requests.readInLayout(
+        view ->
+            readGroupTotals(view, consumerGroup)
+                .thenCompose(
+                    new GroupDescriber(requests, view, consumerGroup, maxQueueCount)
+                        ::describeGroup));
   }
 
   @Override
@@ -227,23 +225,24 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
   @Override
   public CompletableFuture<Void> deleteSubscriptionAsync(String consumerGroup, String topicName) {
     return requests
-        .loadView(topicName)
-        .thenCompose(
+        .readInLayout(
             view -> {
               TopicMetadata topic = view.getMetadata().getTopic(topicName);
-              SubscriptionId id = new SubscriptionId(consumerGroup, topic.topicId());
               return readTotals(view, topic.listGroupIds(), consumerGroup)
                   .thenAccept(
                       subscriptions -> checkDeletable(subscriptions, consumerGroup, topicName))
-                  .thenCompose(
-                      checked ->
-                          LeaderRequests.addAdvice(
-                              LeaderRequests.runForEach(
-                                  topic.listGroupIds(),
-                                  groupId ->
-                                      requests.sendFenced(
-                                          groupId, id, FrameType.DELETE_SUBSCRIPTION, id)),
-                              "some broker groups may have deleted the subscription, so repeat the deletion"));
+                  .thenApply(checked -> topic);
+            },
+            topicName)
+        .thenCompose(
+            topic -> {
+              SubscriptionId id = new SubscriptionId(consumerGroup, topic.topicId());
+              return LeaderRequests.addAdvice(
+                  LeaderRequests.runForEach(
+                      topic.listGroupIds(),
+                      groupId ->
+                          requests.sendFenced(groupId, id, FrameType.DELETE_SUBSCRIPTION, id)),
+                  "some broker groups may have deleted the subscription, so repeat the deletion");
             });
   }
 
@@ -295,6 +294,11 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
     return offset.thenApply(newOffset -> new QueueReset(index, committedOffset, newOffset));
   }
 
+  /** Returns no subscription for an unknown group, and all for an empty name. */
+  CompletableFuture<List<SubscriptionTotals>> readClusterTotals(String consumerGroup) {
+    return requests.readInLayout(view -> readTotals(view, view.listAllGroupIds(), consumerGroup));
+  }
+
   private CompletableFuture<List<SubscriptionTotals>> readGroupTotals(
       MetadataLookup view, String consumerGroup) {
     Limits.checkName("consumer group", consumerGroup);
@@ -310,12 +314,13 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
             });
   }
 
-  CompletableFuture<List<SubscriptionTotals>> readTotals(
+  private CompletableFuture<List<SubscriptionTotals>> readTotals(
       MetadataLookup view, List<Integer> groupIds, String consumerGroup) {
     return LeaderRequests.flatMapEach(
             groupIds,
             groupId ->
                 requests.readAllPages(
+                    view,
                     groupId,
                     FrameType.LIST_SUBSCRIPTIONS,
                     cursor -> new ListSubscriptionsRequest(consumerGroup, cursor),

@@ -137,13 +137,13 @@ public final class ClusterMessageAdmin implements MessageAdmin {
               + " ms, but must be a positive number of whole seconds");
     }
     return requests
-        .loadView()
-        .thenCompose(
+        .readInLayout(
             view ->
                 LeaderRequests.flatMapEach(
                     view.listAllGroupIds(),
                     groupId ->
                         requests.readAllPages(
+                            view,
                             groupId,
                             FrameType.COUNT_TIMERS,
                             cursor -> new CountTimersRequest(fromMs, toMs, cursor, isExact),

@@ -8,7 +8,6 @@ import io.pomelo.client.ReachableGroups;
 import io.pomelo.client.SubscriptionTotals;
 import io.pomelo.client.TopicLoad;
 import io.pomelo.client.cluster.ClusterClient;
-import io.pomelo.client.transaction.TransactionListing;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.inspection.TimerCount;
@@ -20,12 +19,10 @@ import java.util.function.Predicate;
 
 /** Exposes only the queries of the admin classes, because a change must reach every group. */
 public final class ClusterReachableGroups implements ReachableGroups {
-  private final ClusterClient cluster;
   private final UnreachableGroups outage;
   private final LeaderRequests requests;
 
   private ClusterReachableGroups(ClusterClient cluster, UnreachableGroups outage) {
-    this.cluster = cluster;
     this.outage = outage;
     requests = new LeaderRequests(cluster, outage);
   }
@@ -71,10 +68,7 @@ public final class ClusterReachableGroups implements ReachableGroups {
   @Override
   public CompletableFuture<List<OpenTransaction>> listTransactionsAsync(
       Predicate<OpenTransaction> filter, int maxCount) {
-    return cluster.submitOperation(
-        callback ->
-            new TransactionListing(cluster, filter, maxCount, callback)
-                .startOmitting(outage.groupIds()));
+    return new TransactionListing(requests, filter, maxCount).listTransactions();
   }
 
   @Override

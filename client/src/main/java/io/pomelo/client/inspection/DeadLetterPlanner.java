@@ -538,12 +538,7 @@ final class DeadLetterPlanner {
   }
 
   private CompletableFuture<List<SubscriptionTotals>> listSubscriptions() {
-    return requests
-        .loadView()
-        .thenCompose(
-            current ->
-                new ClusterConsumerGroupAdmin(cluster)
-                    .readTotals(current, current.listAllGroupIds(), consumerGroup));
+    return new ClusterConsumerGroupAdmin(cluster).readClusterTotals(consumerGroup);
   }
 
   /** Fails as {@code action} would at {@code locations}, which are in one topic. */

@@ -78,10 +78,11 @@ final class GroupDescriber {
         cursor ->
             new SubscriptionPageRequest(new SubscriptionId(consumerGroup, topic.topicId()), cursor);
     return requests
-        .readAllPages(groupId, FrameType.LIST_QUEUE_PROGRESS, requestFactory, QueueStatus::decode)
+        .readAllPages(
+            view, groupId, FrameType.LIST_QUEUE_PROGRESS, requestFactory, QueueStatus::decode)
         .thenAcceptBoth(
             requests.readAllPages(
-                groupId, FrameType.LIST_MEMBERS, requestFactory, MemberStatus::decode),
+                view, groupId, FrameType.LIST_MEMBERS, requestFactory, MemberStatus::decode),
             (statuses, members) -> {
               statuses.forEach(status -> addQueue(groupId, topic, status));
               members.forEach(member -> addMember(groupId, topic, member));

@@ -110,6 +110,13 @@ public final class LeaderRequests {
         .thenApply(MetadataLookup::new);
   }
 
+  CompletableFuture<MetadataLookup> loadCachedView() {
+    return cluster
+        .<ClusterMetadata>submitOperation(
+            callback -> cluster.getMetadataCache().loadAny(cluster.getRequestTimeout(), callback))
+        .thenApply(MetadataLookup::new);
+  }
+
   /**
    * If {@code change} fails because {@code topic} has new queues, passes the new layout to {@code
    * retry}.
@@ -129,6 +136,12 @@ public final class LeaderRequests {
   static boolean isLayoutChange(Throwable failure) {
     return hasErrorCode(failure, ErrorCode.QUEUE_SEALED)
         || hasErrorCode(failure, ErrorCode.GROUP_NOT_FOUND);
+  }
+
+  /** Like the other overload, and starts with {@link #loadView}. */
+  <T> CompletableFuture<T> readInLayout(
+      Function<MetadataLookup, CompletableFuture<T>> read, String... topics) {
+    return loadView(topics).thenCompose(view -> readInLayout(view, read));
   }
 
   /** Runs a read on {@code view}, and again on a newer one while the layout changes under it. */
@@ -230,6 +243,16 @@ public final class LeaderRequests {
       Function<ByteBuf, T> itemDecoder) {
     return new PageReader<>(this, groupId, type, requestFactory, itemDecoder)
         .readItems(Integer.MAX_VALUE);
+  }
+
+  /** Like the other overload, for {@link #readInLayout}: fails unless {@code view} is current. */
+  <T extends Encodable> CompletableFuture<List<T>> readAllPages(
+      MetadataLookup view,
+      int groupId,
+      FrameType type,
+      Function<Cursor, Encodable> requestFactory,
+      Function<ByteBuf, T> itemDecoder) {
+    return readAllPages(groupId, type, requestFactory.andThen(view::appendVersion), itemDecoder);
   }
 
   public CompletableFuture<List<QueueDescription>> describeQueues(

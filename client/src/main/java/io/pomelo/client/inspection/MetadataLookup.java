@@ -1,8 +1,10 @@
 package io.pomelo.client.inspection;
 
 import io.pomelo.client.cluster.MessageId;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.inspection.VersionedQuery;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
@@ -64,6 +66,11 @@ final class MetadataLookup {
 
   ClusterMetadata getMetadata() {
     return metadata;
+  }
+
+  /** Returns {@code query} as a {@link VersionedQuery} of this version. */
+  Encodable appendVersion(Encodable query) {
+    return VersionedQuery.appendVersion(query, metadata.getVersion());
   }
 
   List<Integer> listAllGroupIds() {

@@ -113,8 +113,7 @@ public final class CheckResponder implements NodeListener {
         queuedChecks.add(
             new Check(
                 transactionId,
-                TransactionListing.toOpenTransaction(
-                    transactionId, description, /* keyUnreadable= */ false),
+                toOpenTransaction(transactionId, description, /* keyUnreadable= */ false),
                 groupId,
                 credits));
       }
@@ -153,6 +152,20 @@ public final class CheckResponder implements NodeListener {
   /** Slow checks that use up a group's share must not stop its others while slots are free. */
   private int getMinCredits() {
     return Math.min(MIN_CREDITS_PER_GROUP, concurrency - runningCount);
+  }
+
+  public static OpenTransaction toOpenTransaction(
+      MessageId transactionId, TransactionDescription description, boolean keyUnreadable) {
+    return new OpenTransaction(
+        transactionId.toString(),
+        description.producerGroup(),
+        description.topic(),
+        description.key(),
+        description.messageCount(),
+        description.preparedAtMs(),
+        description.checkCount(),
+        description.waitingCount(),
+        keyUnreadable);
   }
 
   private void startChecks() {

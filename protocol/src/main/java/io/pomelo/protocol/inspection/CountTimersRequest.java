@@ -28,8 +28,6 @@ public record CountTimersRequest(long fromMs, long toMs, Cursor cursor, boolean 
   public void encode(ByteBuf target) {
     target.writeLong(fromMs).writeLong(toMs);
     cursor.encode(target);
-    if (isExact) {
-      target.writeBoolean(true);
-    }
+    target.writeBoolean(isExact);
   }
 }

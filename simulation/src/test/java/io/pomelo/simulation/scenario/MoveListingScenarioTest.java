@@ -5,11 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.ConsumerGroupDescription.QueueLag;
 import io.pomelo.client.SubscriptionTotals;
-import io.pomelo.protocol.inspection.TimerCount;
-import io.pomelo.protocol.ExpectedFailure;
-import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.TimerCount;
 import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.kernel.Kernel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +26,6 @@ class MoveListingScenarioTest {
   private final SplitTopic split = new SplitTopic(scenario);
   private final List<String> bodies = ScriptedTopic.listBodies(0, ITEM_COUNT);
 
-  @ExpectedFailure(bug = "listings-omit-moving-shard", message = "distinct results")
   @Test
   void listsAllTransactions() {
     bodies.forEach(split::prepareTransaction);
@@ -39,7 +37,6 @@ class MoveListingScenarioTest {
         List::size);
   }
 
-  @ExpectedFailure(bug = "listings-omit-moving-shard", message = "distinct results|does not exist")
   @Test
   void describesAllQueues() {
     createLag();
@@ -49,7 +46,6 @@ class MoveListingScenarioTest {
         group -> group.queues().stream().mapToLong(QueueLag::lag).sum());
   }
 
-  @ExpectedFailure(bug = "listings-omit-moving-shard", message = "distinct results")
   @Test
   void sumsTheLagOfAllQueues() {
     createLag();
@@ -63,7 +59,6 @@ class MoveListingScenarioTest {
                 .sum());
   }
 
-  @ExpectedFailure(bug = "listings-omit-moving-shard", message = "distinct results")
   @Test
   void countsAllTimers() {
     long dueMs = scenario.kernel.getWallTimeMs() + Duration.ofDays(100).toMillis();

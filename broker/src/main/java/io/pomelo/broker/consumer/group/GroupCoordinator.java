@@ -118,7 +118,8 @@ public final class GroupCoordinator {
     dispatcher.registerCommandHandler(CommandType.SUSPEND_MEMBER, this::applySuspension);
     dispatcher.registerCommandHandler(CommandType.RESUME_MEMBER, this::applyResumption);
     FailureReports reports = new FailureReports(context.clock());
-    inspector = new GroupInspector(dispatcher, state, leases, reports, expiredOffsets);
+    inspector =
+        new GroupInspector(context.groupId(), dispatcher, state, leases, reports, expiredOffsets);
     editor = new SubscriptionEditor(proposer, state, subscriptions, reports, changeFence);
     editor.registerHandlers(dispatcher);
     keyLeases = new KeyLeaseService(context, state);

@@ -1,5 +1,6 @@
 package io.pomelo.broker.consumer.group;
 
+import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.consumer.membership.FailureReports;
 import io.pomelo.broker.consumer.membership.LeaseTable;
 import io.pomelo.broker.consumer.progress.ExpiredOffsets;
@@ -10,6 +11,8 @@ import io.pomelo.broker.consumer.state.Member;
 import io.pomelo.broker.consumer.state.Subscription;
 import io.pomelo.broker.consumer.state.TopicQueues;
 import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.queue.LayoutCheck;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.AddresseeState;
@@ -30,12 +33,15 @@ import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionPageRequest;
 import io.pomelo.protocol.inspection.SubscriptionStatus;
 import io.pomelo.protocol.inspection.TopicFailures;
+import io.pomelo.protocol.inspection.VersionedQuery;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,8 +67,10 @@ final class GroupInspector {
   private final LeaseTable leases;
   private final FailureReports reports;
   private final ExpiredOffsets expiredOffsets;
+  private final LayoutCheck layoutCheck;
 
   GroupInspector(
+      int groupId,
       Dispatcher dispatcher,
       GroupState state,
       LeaseTable leases,
@@ -70,16 +78,18 @@ final class GroupInspector {
       ExpiredOffsets expiredOffsets) {
     this.expiredOffsets = expiredOffsets;
     this.state = state;
+    layoutCheck = new LayoutCheck(groupId, state.getQueueTable());
     directory = state.getDirectory();
     indexStore = state.getIndexStore();
     this.leases = leases;
     this.reports = reports;
     dispatcher.registerLeaderHandler(
         FrameType.REPORT_FAILURES, ReportFailuresRequest::decode, this::handleReport);
-    dispatcher.registerLeaderHandler(
+    registerQuery(
+        dispatcher,
         FrameType.LIST_SUBSCRIPTIONS,
         ListSubscriptionsRequest::decode,
-        (request, list) -> expiredOffsets.answerRequest(request, () -> listSubscriptions(list)));
+        (list, _) -> listSubscriptions(list));
     registerListing(
         dispatcher,
         FrameType.LIST_QUEUE_PROGRESS,
@@ -140,20 +150,33 @@ final class GroupInspector {
   }
 
   private void registerListing(Dispatcher dispatcher, FrameType type, Listing listing) {
-    dispatcher.registerLeaderHandler(
+    registerQuery(
+        dispatcher,
         type,
         SubscriptionPageRequest::decode,
-        (request, page) ->
+        (page, principal) -> {
+          Subscription subscription = directory.findSubscription(page.subscription());
+          return subscription == null
+              ? new Page<>(List.of(), null)
+              : listing.readPage(
+                  subscription, Math.clamp(page.cursor().major(), 0, Integer.MAX_VALUE), principal);
+        });
+  }
+
+  private <T extends Encodable> void registerQuery(
+      Dispatcher dispatcher,
+      FrameType type,
+      Function<ByteBuf, T> decoder,
+      BiFunction<T, Principal, Page<?>> reader) {
+    dispatcher.registerLeaderHandler(
+        type,
+        VersionedQuery.createDecoder(decoder),
+        (request, body) ->
             expiredOffsets.answerRequest(
                 request,
                 () -> {
-                  Subscription subscription = directory.findSubscription(page.subscription());
-                  return subscription == null
-                      ? new Page<>(List.of(), null)
-                      : listing.readPage(
-                          subscription,
-                          Math.clamp(page.cursor().major(), 0, Integer.MAX_VALUE),
-                          request.connection().getPrincipal());
+                  layoutCheck.checkGroup(body.metadataVersion());
+                  return reader.apply(body.query(), request.connection().getPrincipal());
                 }));
   }
 
