@@ -51,7 +51,8 @@ final class MoveHistory {
      */
     long schedulingIndex = -1;
 
-    boolean isInSealedQueue;
+    /** The number of seals since the send. A key's sends with an equal count share a queue. */
+    int sealCount;
 
     Send(String key, String body, long dueMs, GlobalRecordId id) {
       this.key = key;
@@ -133,7 +134,7 @@ final class MoveHistory {
 
   /** Release 0.3 does not order the timers of a sealed queue with those of its successors. */
   void recordSeal() {
-    sendsByBody.values().forEach(send -> send.isInSealedQueue = true);
+    sendsByBody.values().forEach(send -> send.sealCount++);
   }
 
   /** Decides all transactions, lets all timers fire, and checks the whole result. */
@@ -178,10 +179,14 @@ final class MoveHistory {
                 .filter(messages::contains)
                 .map(send -> send.body)
                 .toList());
-    List<Send> fired =
-        deliveredOfKey.stream()
-            .filter(send -> send.schedulingIndex >= 0 && !send.isInSealedQueue)
-            .toList();
+    deliveredOfKey.stream()
+        .filter(send -> send.schedulingIndex >= 0)
+        .collect(Collectors.groupingBy(send -> send.sealCount))
+        .values()
+        .forEach(MoveHistory::checkTimerOrder);
+  }
+
+  private static void checkTimerOrder(List<Send> fired) {
     assertThat(fired)
         .extracting(send -> send.body)
         .isEqualTo(

@@ -29,11 +29,25 @@ final class ScheduleCrashTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void timersFireOnceInOrderAndNeverEarly(long seed) throws IOException {
-    new ScheduleSimulation(seed).run();
+    new ScheduleSimulation(seed, /* hasCurrentFormat= */ false).run();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void timersOfTheCurrentFormatAlsoKeepTheirChecksumAndKeyHash(long seed) throws IOException {
+    new ScheduleSimulation(seed, /* hasCurrentFormat= */ true).run();
   }
 
   /** Positions are random, as transactions commit out of log order. */
-  private record Timer(long dueMs, int sequence, long position) {}
+  private record Timer(long dueMs, int sequence, long position) {
+    int computeChecksum() {
+      return Long.hashCode(position) | 1;
+    }
+
+    long computeKeyHash() {
+      return ~position;
+    }
+  }
 
   private sealed interface Command {}
 
@@ -64,12 +78,14 @@ final class ScheduleCrashTest {
 
     private final Map<Timer, Integer> firingIndexes = new HashMap<>();
 
-    private final int formatVersion = random.nextInt(4) == 0 ? FormatVersion.V1 : FormatVersion.V2;
+    private final int formatVersion;
     private ScheduleStore store;
     private int unansweredCount;
 
-    ScheduleSimulation(long seed) {
+    ScheduleSimulation(long seed, boolean hasCurrentFormat) {
       super(seed);
+      int oldVersion = random.nextInt(4) == 0 ? FormatVersion.V1 : FormatVersion.V2;
+      formatVersion = hasCurrentFormat ? FormatVersion.CURRENT : oldVersion;
     }
 
     @Override
@@ -214,9 +230,9 @@ final class ScheduleCrashTest {
                 timer.sequence(),
                 timer.position(),
                 timer.sequence() + 1,
-                1,
+                timer.computeChecksum(),
                 -timer.sequence(),
-                ~timer.sequence());
+                timer.computeKeyHash());
           }
           yield true;
         }
@@ -229,11 +245,16 @@ final class ScheduleCrashTest {
             store.tryFireTimers(
                 fire.throughMs(),
                 fire.maxCount(),
-                (sequence, position, size, _, tagHash, keyHash) -> {
+                (sequence, position, size, checksum, tagHash, keyHash) -> {
+                  Timer timer = allTimers.get(sequence);
                   assertThat(List.of(size, tagHash, (int) keyHash))
-                      .isEqualTo(List.of(sequence + 1, -sequence, ~sequence));
-                  assertThat(allTimers.get(sequence).dueMs()).isLessThanOrEqualTo(fire.throughMs());
-                  published.add(new Timer(allTimers.get(sequence).dueMs(), sequence, position));
+                      .isEqualTo(List.of(sequence + 1, -sequence, (int) timer.computeKeyHash()));
+                  if (formatVersion >= FormatVersion.V4) {
+                    assertThat(checksum).isEqualTo(timer.computeChecksum());
+                    assertThat(keyHash).isEqualTo(timer.computeKeyHash());
+                  }
+                  assertThat(timer.dueMs()).isLessThanOrEqualTo(fire.throughMs());
+                  published.add(new Timer(timer.dueMs(), sequence, position));
                 });
       };
     }
