@@ -612,40 +612,58 @@ Each test failed once in the suite, at e465c78f or 92c36efd.
 
 ## Changes for 0.5.0
 
-Models that wrote none of these changes read them, including those of the previous section.
+These are the present verdicts on the changes since 416b3305, and on those of the previous section. Models that wrote none of them
+read each hunk that removes a line from a test, the simulator or a benchmark script. A changed file that is not named here or under
+[the reading up to 6edbe34a](#second-reading-of-the-changes-since-416b3305) is as strict or stricter: it follows a signature, shares a set-up, gains assertions or loses an `@ExpectedFailure`.
 
 | Test | Verdict |
 |---|---|
-| `SealConversionLoadTest`'s first wait, `ArchivedTopicTest`'s wait for the lag, the repeated lock requests of `OffsetSequenceTest` and `RequestSequenceTest` | **Weaker, and not restored** |
-| `PartialSubscriptionScenarioTest`: a missed deletion | Narrower. It stops three nodes instead of two; the former fault shows [a bug](bugs/partial-deletion-keeps-old-progress.md), and is an expected failure |
+| `SealConversionLoadTest`'s first wait, `ArchivedTopicTest`'s wait for the lag, the repeated lock requests of `OffsetSequenceTest` and `RequestSequenceTest` | **Weaker, and not restored.** Each former form failed by chance |
+| Simulator: `BrokerAudit` | Weaker by one case: it accepts a `LogRangeException` from a node that has stopped since the read began |
+| `PartialSubscriptionScenarioTest`: a missed deletion | Narrower. It stops three nodes instead of two; the former fault has its own test, for [a bug](bugs/partial-deletion-keeps-old-progress.md) |
 | `PendingOperationTest` | Narrower: one queue in one group replaces four in two, because the former sequence is now refused |
-| `CodecPropertyTest` | Narrower: three more types may end early, as those of 0.4.0 do, but must encode to the same prefix |
+| `CodecPropertyTest` | Narrower: five more types and the `regions` file may end early, as those of 0.4.0 do, but must encode to the same prefix |
 | `ManyQueuesTest` | Narrower: an explicit quota replaces the automatic one, whose refusal is documented |
 | `ObjectStorageTest` | Narrower: it no longer has an outage with lagging uploads, which gave `DISK_FULL` and no loss |
-| `PullConsumerScenarioTest` | Narrower: it avoids the first rebalance, whose replay has its own expected failure |
+| `PullConsumerScenarioTest` | Narrower: it avoids the first rebalance, whose replay has its own test |
 | `OffsetSequenceTest`: a new broadcast consumer | Narrower: it pulls the parent first, as a stock client does |
-| `AutomaticReplacementScenarioTest`: five replicas | The stopped nodes are no longer a whole zone, which is not replaced. One reader found that narrower, and one as strict |
-| `ArchivedTopicTest`, `MonitoringTest`, `ClientCommandsTest`, `AuthorizationTest`, `PositionRun` | They lose the checks of the removed pause and statistics, and the first has no connected members |
-| `ReleasedDataTest` | As strict, except that it strips whitespace from bodies. Its new fixture of 0.4.0 was not inspected |
-| `ResetOperationScenarioTest`, `ResetFaultScenarioTest`, `ControllerTest`, `AttemptTrackingTest`, `LogTimeSearchTest`, `QueueMeterTest`, `TopicLimitsTest`, `MoveCostScenarioTest`, `GroupAdoptionTest`, `ClusterBackupTest`, `ElectionTest`, `NettyRuntimeTest`, `RequestScript`, `SecondRegion`, `GrpcTarget`, `Simulation` | As strict or stricter |
-
-No second reader has seen three changes. `PromoteSurvivorTest` lets the added group apply its metadata before the kill: without that, the promotion can [undo the addition](bugs/promotion-splits-topology.md).
-`CodecPropertyTest` also lets the `regions` file end early. `GrowthSeedsTest` leaves seed 39 to an expected failure, because it reaches [an open bug](bugs/raft-two-voters-during-replacement.md).
-Seed 39 is back in the sweep. A later reader judged the first weaker, and the second narrower but justified, and these changes up to e4bba088:
-
-| Test | Verdict |
-|---|---|
-| `PromoteSurvivorTest` | **Weaker, and not restored**, although its bug is fixed. Remove its two `topic` commands |
-| `AutomaticReplacementScenarioTest`: a stalled follower | Narrower: nothing checks the order of removal at format version 4 |
-| `GroupFixture.checkDurability` | Narrower: any two nodes satisfy a joint membership. Check each half |
+| `AutomaticReplacementScenarioTest`: five replicas | Narrower: the stopped nodes are no longer a whole zone, which is not replaced |
+| `OperationTest` | Narrower: its sender discards `CLOSE_SESSION`, so it cannot notice a missing or early one |
+| `RepairScenarioTest`: damage to several files | Narrower for the new linked segments only: it damages the first, since the last also starts the log |
 | `ProducerPacingTest`, `OrderFlowTest`, `RepairFixture` | Narrower, with the intended behavior. The last no longer copies full segments |
-| `RoundPacerTest`, `QuotaPolicyTest`, `MessageCommandTest`, `MigrationScenarioTest`, the generator's carriers, and the rest | As strict |
+| `ArchivedTopicTest`, `MonitoringTest`, `ClientCommandsTest`, `AuthorizationTest`, `PositionRun` | They lose the checks of the removed pause and statistics, and the first has no connected members |
+| `bin/test`, `GrowthLoadTest` | The same tests run, but those tagged `latency` or `idle-machine` meet less load |
+| `QuotaPolicyTest` | As strict: both sides of the limit for pending timers, which rose from 53% to 67% |
+| `ReleasedDataTest` | As strict, except that it strips whitespace from bodies. Its new fixture of 0.4.0 was not inspected |
+| `RemovedBrokerSearchScenarioTest` | Stricter. It sends its requests together on one connection, as a client does, and compares a key of each broker. With 19b043d4 reverted, two of three cases fail, both for duplicates, so none was seen to fail for an omission. The third guards against the fix's own risk |
+| `PromoteSurvivorTest`, `KeySearchTimeLimitTest`, `SplitTimerTest`, `GroupFixture.checkDurability`, `AutomaticReplacementScenarioTest` at format version 4 | Restored by 7144b67e. A member that misses a split's delay has its limit of 5 s again, as an expected failure |
+| `benchmarks/interfaces` | As strict as the deleted `benchmarks/grpc`: `grpc` has `--strict` and the three endpoints, and nodes and generator have the same pinning |
 
-A further reader compared these with 416b3305, or with the state before [the full runs](test-suite.md#full-runs-of-050):
+### Tests that 0.4.0 weakened
 
-| Test | Verdict |
+| Test | Now |
 |---|---|
-| `KeySearchTimeLimitTest` | **Weaker, and not restored.** The marker of an incomplete result satisfies its expected failure. Require one match |
-| `SplitTimerTest` | **Narrower, and not restored.** A consumer without a route query after the split no longer has the limit of 5 s |
-| `SendHistoryTest`, `AclTest`, `FixedSeedsTest`, `ArchiveReplayTest`, `MergeScenarioTest`, the script that replaces `benchmarks/rocketmq-clients` | As strict |
-| `benchmarks/grpc` | Not judged: does `benchmarks/interfaces` keep `--strict`, the pinning and three endpoints? |
+| `ScheduleCrashTest` | **Restored.** Its 100 seeds also run at the current format version, and compare checksums and 64-bit key hashes |
+| `MoveHistory` | **Restored in part:** a key's timers must be in order within each sealed queue. A repeated cancellation may still time out |
+| Selectors across a split | Restored: `SelectorSplitTest#selectorKeepsItsOrderAcrossASplit` is an expected failure |
+| `GatherTest` | Still narrower. Its former check, before the sealed queues are removed, fails in 4 of 20 seeds, with duplicates or a missing message. The inferred cause is that it reads one queue after another while they merge: the same seeds pass after the merge |
+| `GrowthHistoryTest` | Still weaker: it only prints duplicates, failed requests and late timers. A bound needs the times of its faults |
+| `RecoveryFaultTest` | Still weaker: a start without space to repair the manifest fails. A start without the reserve is tested |
+| `StoppedBroadcastTest`, `DatabaseGuardTest`, `shortTimersCauseNoCompaction`, `backlogThatIsBeingConsumedIsNotCopied` | Still narrower. The former assertions contradict the intended behavior |
+| `ArchiveTest`, `SealedQueuesDataTest`, `MonitoringTest` | The raised limits remain: 5,000 steps, a minute, and 400 series |
+
+### Earlier reproducers that no longer reach their trigger
+
+These verdicts rest on reading.
+
+| Bug | Test | As strict? |
+|---|---|---|
+| `recovery-returning-node-erases-abandoned-entries` | `PromotionTest#returningNodeKeepsEntriesBelowTheStartOfTheLeadersLog` | Yes, on simulated replicas: the log is kept, and `log_diverged` is reported |
+| `recovery-discard-log-leaves-no-leader` | `PromotionTest#abandonedLogIsElectedAfterTheOthersAreDiscarded`; `PromoteSurvivorTest` for `storage verify` | Yes, but the election has no witness files |
+| `storage-snapshot-fills-disk-and-never-ends` | `BlockedRebuildTest#snapshotThatDoesNotFitBesideTheOldStateReplacesIt` | Yes, on a simulated disk, with a backlog and without timers |
+| `outside-remoting-skips-long-dead-letter-topic` | `FailureCopyTest#pullOfATopicWhoseNameClientsCannotDecodeIsRefused` | Yes: a refused pull has no offset to commit |
+| `outside-remoting-vip-channel-fails` | `ClientOptionTest#producerWithTheVipChannelSends` and `#consumerWithTheVipChannelCanRebalance` | Yes. The second is an expected failure |
+| `outside-remoting-restarted-producer-gets-no-checks` | `ClientOptionTest#restartedProducerWithoutTopicsGetsChecks` | Yes, as an expected failure. No test checks the documented `setTopics` |
+| `recovery-backup-copies-diverged-replica` | `ClusterBackupTest#copyOfAnAbandonedHistoryIsRefused` | **No.** It refuses one controller copy. No test backs up and restores messages beside a diverged node |
+| `recovery-promotion-at-format-1-skips-messages` | `PromotionTest#groupOfVersion1ServesAtVersion3WithoutItsLostNode` | **No.** It checks the version, and has no consumer. No group serves at version 1 any longer |
+| `remoting-finished-predecessor-blocks-locks` | `SelfAssignmentTest#completedHandoverSurvivesARestartButNotAReset` | **No.** It checks the stored handover, without an outage or a client. `HomeGroupOutageTest` has that outage for moved queues |
