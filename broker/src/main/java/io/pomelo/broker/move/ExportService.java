@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The source's side of moves: it answers the target's reads, freezes the shard and decides. */
 final class ExportService {
   /** Leaves time to commit the thaw, so that no send waits for a second. */
-  private static final long FREEZE_TIMEOUT_MS = 800;
+  static final long FREEZE_TIMEOUT_MS = 800;
 
   /**
    * After a freeze has ended, the next waits this many times as long for each one that has failed.

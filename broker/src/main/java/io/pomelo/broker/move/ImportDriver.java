@@ -49,6 +49,9 @@ final class ImportDriver {
   /** A freeze lasts until the standby region has its last page. */
   private static final long MAX_STANDBY_LAG_MS = 300;
 
+  /** The source has thawed by then, but this group learns that only by asking. */
+  private static final long STANDBY_TIMEOUT_MS = ExportService.FREEZE_TIMEOUT_MS;
+
   private static final long RECLAIM_INTERVAL_MS = 2000;
 
   /** Is beyond the end of every queue, so the source reads no message from it. */
@@ -86,6 +89,7 @@ final class ImportDriver {
   /** The end of the log when the import was first seen ready, or -1. */
   private long readyPosition = -1;
 
+  private long standbyDeadlineMs;
   private String waitCause = "";
 
   ImportDriver(
@@ -160,9 +164,11 @@ final class ImportDriver {
     ReplicatedLog log = context.broker().log();
     if (readyPosition < 0) {
       readyPosition = log.getAppliedPosition() + log.getUnappliedBytes();
+      standbyDeadlineMs = context.getMonotonicMs() + STANDBY_TIMEOUT_MS;
     }
-    if (log.getStandbyPosition() >= readyPosition) {
-      requestDecision(state.getCursor().freeze().freezeId(), /* isHandover= */ true);
+    boolean isShipped = log.getStandbyPosition() >= readyPosition;
+    if (isShipped || context.getMonotonicMs() >= standbyDeadlineMs) {
+      requestDecision(state.getCursor().freeze().freezeId(), /* isHandover= */ isShipped);
     } else {
       waitFor("the standby region of the target lacks the shard", MIN_RETRY_DELAY_MS);
     }

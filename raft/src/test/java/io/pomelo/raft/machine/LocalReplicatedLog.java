@@ -24,6 +24,7 @@ public final class LocalReplicatedLog implements ReplicatedLog {
   private int formatVersion = FormatVersion.CURRENT;
   private long restoreGeneration;
   private long standbyPosition = Long.MAX_VALUE;
+  private long standbyLagMs;
   private int nodeId;
   private boolean leader;
   private boolean leaderContact = true;
@@ -197,6 +198,15 @@ public final class LocalReplicatedLog implements ReplicatedLog {
 
   public void setStandbyPosition(long standbyPosition) {
     this.standbyPosition = standbyPosition;
+  }
+
+  @Override
+  public long getStandbyLagMs() {
+    return standbyLagMs;
+  }
+
+  public void setStandbyLagMs(long standbyLagMs) {
+    this.standbyLagMs = standbyLagMs;
   }
 
   public void setRestoreGeneration(long restoreGeneration) {

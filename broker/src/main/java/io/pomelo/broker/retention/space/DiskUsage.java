@@ -211,6 +211,7 @@ public final class DiskUsage {
                 < DiskPolicy.computeOutageSpaceBytes(
                     meter.getRetainedBytes(), meter.getCapacityBytes());
     indexes.getRepairableStore().setDeletionPaused(isKept);
+    indexes.getImportedStore().setDeletionPaused(isKept);
     timers.getRepairableStore().setDeletionPaused(isKept);
   }
 
