@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -55,8 +56,29 @@ public final class MirroredFile {
    * @throws CorruptionException if both files are damaged
    */
   public @Nullable ByteBuf recover() throws IOException {
+    return recoverCopies(readIfIntact(primary), readIfIntact(secondary));
+  }
+
+  /**
+   * Like {@link #recover()}, for values that ascend in {@code order}. It also recovers from a lost
+   * write, which leaves the primary file intact but older.
+   */
+  public <T> @Nullable ByteBuf recover(Function<ByteBuf, T> decoder, Comparator<T> order)
+      throws IOException {
     ByteBuf primaryPayload = readIfIntact(primary);
     ByteBuf secondaryPayload = readIfIntact(secondary);
+    boolean isPrimaryOutdated =
+        primaryPayload != null
+            && secondaryPayload != null
+            && order.compare(
+                    decodePayload(primaryPayload.duplicate(), decoder),
+                    FileFormat.decodePayload(secondaryPayload.duplicate(), secondary, 0, decoder))
+                < 0;
+    return recoverCopies(isPrimaryOutdated ? null : primaryPayload, secondaryPayload);
+  }
+
+  private @Nullable ByteBuf recoverCopies(
+      @Nullable ByteBuf primaryPayload, @Nullable ByteBuf secondaryPayload) throws IOException {
     ByteBuf payload = primaryPayload == null ? secondaryPayload : primaryPayload;
     if (payload != null) {
       ByteBuf envelope = format.encode(target -> target.writeBytes(payload.duplicate()));
@@ -88,7 +110,7 @@ public final class MirroredFile {
     return null;
   }
 
-  /** Decodes the result of {@link #recover}; see {@link FileFormat#decodePayload}. */
+  /** Decodes the result of {@link #recover()}; see {@link FileFormat#decodePayload}. */
   public <T> T decodePayload(ByteBuf payload, Function<ByteBuf, T> decoder)
       throws CorruptionException {
     return FileFormat.decodePayload(payload, primary, 0, decoder);

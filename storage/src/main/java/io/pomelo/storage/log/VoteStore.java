@@ -9,6 +9,7 @@ import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.MirroredFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the {@link VoteState} durable. Used on the replica thread. */
 public final class VoteStore {
   private static final FileFormat FORMAT = new FileFormat("PVOT", 1);
+  private static final Comparator<VoteState> VOTE_ORDER =
+      Comparator.comparingLong(VoteState::term).thenComparing(state -> state.votedFor() >= 0);
 
   private record PendingSave(VoteState state, Runnable onDurable) {}
 
@@ -41,7 +44,7 @@ public final class VoteStore {
       throws IOException {
     fileSystem.createDirectories(directory);
     MirroredFile file = newFile(directory, fileSystem);
-    ByteBuf payload = file.recover();
+    ByteBuf payload = file.recover(VoteState::decode, VOTE_ORDER);
     if (payload == null) {
       // Allocates the files now, so that a later vote needs no free disk space.
       file.write(VoteState.INITIAL);

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.ManualExecutors;
 import io.pomelo.storage.file.CrashInjector;
+import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.MemoryFileSystem;
+import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -62,6 +65,27 @@ class VoteStoreTest {
       fileSystem.flipBit(DIRECTORY.resolve(name), 20);
       assertThat(openStore().getState()).usingRecursiveComparison().isEqualTo(createState(5));
     }
+  }
+
+  @ParameterizedTest(name = "{0} loses the write of term {1} and candidate {2}")
+  @CsvSource({"vote.0, 6, -1", "vote.0, 5, 2", "vote.1, 6, -1", "vote.1, 5, 2"})
+  void lostWriteOfOneCopyForgetsNoVote(String name, long term, int votedFor) throws IOException {
+    VoteStore store = openStore();
+    store.saveBlocking(new VoteState(5, -1, new byte[0]));
+    try (FileHandle file = fileSystem.open(DIRECTORY.resolve(name), OpenMode.WRITE)) {
+      ByteBuffer oldContent = ByteBuffer.allocate((int) file.getSize());
+      file.readFully(oldContent, 0);
+      store.saveBlocking(new VoteState(term, votedFor, new byte[0]));
+      file.writeFully(oldContent.flip(), 0);
+    }
+
+    VoteState recovered = openStore().getState();
+
+    assertThat(recovered.term()).isEqualTo(term);
+    assertThat(recovered.votedFor()).isEqualTo(votedFor);
+    fileSystem.simulatePowerLoss();
+    fileSystem.flipBit(DIRECTORY.resolve(name.equals("vote.0") ? "vote.1" : "vote.0"), 20);
+    assertThat(openStore().getState()).usingRecursiveComparison().isEqualTo(recovered);
   }
 
   @Test
