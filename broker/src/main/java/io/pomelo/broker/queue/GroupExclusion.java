@@ -85,7 +85,8 @@ public final class GroupExclusion implements BrokerComponent {
             metadata.getSubscriptions(),
             prefixes,
             lastHandoverPosition,
-            ownershipVersion));
+            ownershipVersion,
+            metadata.getAttributes()));
   }
 
   public boolean isExcluded() {

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * broker and group is therefore stored once, as an attribute of the topic that first needed it.
  */
 public final class BrokerSubstitutions {
-  private static final String ATTRIBUTE_PREFIX = "substitute-";
+  public static final String ATTRIBUTE_PREFIX = "substitute-";
 
   /** Twice the interval in which a node with clients refreshes its metadata. */
   private static final long PROPAGATION_TIME_MS = 2000;

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.metadata.SubscriptionTable;
+import io.pomelo.protocol.metadata.TopicAttributes;
 import java.util.List;
 
 /**
@@ -19,7 +20,8 @@ public record GroupContents(
     SubscriptionTable subscriptions,
     List<QueuePrefix> prefixes,
     long lastHandoverPosition,
-    long ownershipVersion)
+    long ownershipVersion,
+    TopicAttributes attributes)
     implements Encodable {
   /**
    * The offsets of a queue that are not in the order of the group's log.
@@ -48,7 +50,8 @@ public record GroupContents(
         SubscriptionTable.decode(source),
         Wire.readList(source, QueuePrefix::decode),
         source.readLong(),
-        source.readLong());
+        source.readLong(),
+        TopicAttributes.decode(source));
   }
 
   @Override
@@ -57,5 +60,6 @@ public record GroupContents(
     subscriptions.encode(target.writeLong(metadataVersion));
     Wire.writeList(target, prefixes);
     target.writeLong(lastHandoverPosition).writeLong(ownershipVersion);
+    attributes.encode(target);
   }
 }

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
  * @param countsByHomeId the count of queue numbers for each {@link QueueRange#homeGroupId}
  */
 public record AnnouncedQueues(Map<Integer, Integer> countsByHomeId) {
-  static final String ATTRIBUTE = "announced-queues";
+  public static final String ATTRIBUTE = "announced-queues";
 
   private static final Pattern ENTRY = Pattern.compile("(\\d{1,9}):(\\d{1,9})");
 

@@ -26,7 +26,7 @@ public record TopicAttributes(long version, Map<String, Map<String, String>> val
   /** Every change copies the whole table into each group's log. */
   private static final int MAX_TABLE_BYTES = 1 << 20;
 
-  static TopicAttributes decode(ByteBuf source) {
+  public static TopicAttributes decode(ByteBuf source) {
     return new TopicAttributes(
         Wire.readVarLong(source), readMap(source, MAX_TABLE_BYTES, TopicAttributes::readValues));
   }

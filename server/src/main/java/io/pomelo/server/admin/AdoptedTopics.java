@@ -3,9 +3,11 @@ package io.pomelo.server.admin;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.SubscriptionTotals;
 import io.pomelo.client.TopicSettings;
+import io.pomelo.connector.cluster.BrokerSubstitutions;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.AnnouncedQueues;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.SubscriptionMetadata;
@@ -17,6 +19,7 @@ import io.pomelo.server.support.Retries;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +87,7 @@ final class AdoptedTopics {
             admin.createTopic(
                 original.name(), original.getQueueCount(), toSettings(original.config()));
         createdNames.add(topic.name());
+        copyAttributes(group, admin, topic.name());
       }
       for (String consumerGroup : groupsByTopicId.getOrDefault(original.topicId(), Set.of())) {
         SubscriptionMetadata subscription =
@@ -95,6 +99,16 @@ final class AdoptedTopics {
       }
     }
     createSubscriptions(view, missingSubscriptions);
+  }
+
+  /** Copies the namespace and a gRPC consumer group's settings, but nothing about the layout. */
+  private static void copyAttributes(ExcludedGroup group, AdminClient admin, String topic) {
+    Map<String, String> values = new HashMap<>(group.getContents().attributes().getValues(topic));
+    values.remove(AnnouncedQueues.ATTRIBUTE);
+    values.keySet().removeIf(name -> name.startsWith(BrokerSubstitutions.ATTRIBUTE_PREFIX));
+    if (!values.isEmpty()) {
+      admin.changeTopicAttributes(topic, values);
+    }
   }
 
   /** Each of these versions is at least that of the topic's creation. */

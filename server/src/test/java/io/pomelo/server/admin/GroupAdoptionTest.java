@@ -56,6 +56,7 @@ class GroupAdoptionTest {
     cluster.stopNode(2);
     cluster.addGroup();
     List<String> keys;
+    Map<String, String> attributes = Map.of("namespace", "shop", "fifo", "true");
     String lateKey;
     String committedId;
     String rolledBackId;
@@ -64,6 +65,16 @@ class GroupAdoptionTest {
       client.newAdminClient().getGrowth().startRebalance();
       keys = awaitKeysOfAddedGroup(client, "orders");
       cluster.createTopic("refunds");
+      client.newAdminClient().changeTopicAttributes("refunds", attributes);
+      client.newAdminClient().changeTopicAttributes("refunds", Map.of("substitute-0-at-1", "1"));
+      InProcessCluster.awaitAssertion(
+          () -> {
+            for (int nodeId : ADDED_NODE_IDS) {
+              assertThat(
+                      cluster.getNode(nodeId).fetchMetadata().getAttributes().getValues("refunds"))
+                  .containsKey("substitute-0-at-1");
+            }
+          });
       lateKey = awaitKeysOfAddedGroup(client, "refunds").getLast();
       TransactionProducer producer =
           client.newTransactionProducer("checkout", _ -> TransactionState.UNKNOWN);
@@ -110,6 +121,9 @@ class GroupAdoptionTest {
 
       assertThat(adoption.adoptGroup(Set.of(committedId), Set.of(rolledBackId), handles::put))
           .isEqualTo(new GroupAdoption.Result(6, 1, List.of("refunds"), List.of()));
+      assertThat(client.newAdminClient().describeCluster().getAttributes().getValues("refunds"))
+          .as("the attributes of the created topic")
+          .isEqualTo(attributes);
 
       try (Consumer _ = startConsumer(client, "orders", "refunds")) {
         awaitBodies(
