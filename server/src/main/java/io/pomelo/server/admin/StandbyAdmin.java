@@ -48,16 +48,20 @@ public record StandbyAdmin(NodeConnector connector, List<HostPort> servers) {
    */
   public void addNodes(Collection<HostPort> addresses) throws IOException {
     RegionView view = fetchView();
-    Topology primary = connector.fetchPlan(servers, NodeClient.STATUS_TIMEOUT).topology();
+    ClusterView cluster = ClusterView.fetchView(connector, servers);
+    Topology primary = cluster.plan().topology();
     Map<Integer, NodeDescriptor> nodesById = new ConcurrentHashMap<>();
     ConcurrentTasks.runForEach(
         addresses,
         address -> {
-          RegionReport report = RegionView.fetchReport(connector.createClient(address));
+          NodeClient client = connector.createClient(address);
+          RegionReport report = RegionView.fetchReport(client);
           NodeDescriptor node = report.node();
           if (primary.nodes().stream()
               .noneMatch(member -> member.clientAddress().equals(node.clientAddress()))) {
             checkUsable(view, primary, report);
+            // No group has a later format version than the controller.
+            cluster.checkFormatSupport(ClusterView.CONTROLLER, client.fetchStatus(false));
             NodeDescriptor other = nodesById.put(node.nodeId(), node);
             if (other != null && !other.equals(node)) {
               throw NodeReplacement.newRefusal(
