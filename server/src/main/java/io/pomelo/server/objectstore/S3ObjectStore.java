@@ -46,6 +46,7 @@ final class S3ObjectStore implements ObjectStore {
   /** Ends a request that the socket's timeout does not, such as a blocked write. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(20);
 
+  private static final int PARTIAL_CONTENT = 206;
   private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final int PRECONDITION_FAILED = 412;
 
@@ -147,7 +148,14 @@ final class S3ObjectStore implements ObjectStore {
             return s3.getObject(
                 request -> request.bucket(bucket).key(keyPrefix + key).range(range),
                 (response, body) -> {
-                  byte[] content = new byte[Math.clamp(response.contentLength(), 0, length)];
+                  // HTTP lets a server ignore the range, and send the whole object.
+                  long skippedBytes =
+                      response.sdkHttpResponse().statusCode() == PARTIAL_CONTENT
+                          ? 0
+                          : Math.min(offset, response.contentLength());
+                  body.skipNBytes(skippedBytes);
+                  byte[] content =
+                      new byte[Math.clamp(response.contentLength() - skippedBytes, 0, length)];
                   new DataInputStream(body).readFully(content);
                   return content;
                 });
@@ -285,6 +293,9 @@ final class S3ObjectStore implements ObjectStore {
       String code = e.awsErrorDetails() == null ? null : e.awsErrorDetails().errorCode();
       if ("NoSuchKey".equals(code)) {
         throw new ObjectStoreException(Reason.MISSING, formatUrl(key), "");
+      }
+      if ("InvalidObjectState".equals(code)) {
+        throw new ObjectStoreException(Reason.OFFLINE, formatUrl(key), "");
       }
       boolean isRefused =
           REFUSAL_STATUSES.contains(e.statusCode()) && !"RequestTimeout".equals(code);

@@ -62,6 +62,26 @@ class S3ObjectStoreTest {
   }
 
   @Test
+  void objectInAnArchivalStorageClassIsNoOutage() {
+    try (ObjectStore store =
+        openStore(403, "<Error><Code>InvalidObjectState</Code></Error>", CREDENTIALS)) {
+      assertThatThrownBy(() -> store.readRange("a", 0, 1))
+          .isInstanceOfSatisfying(
+              ObjectStoreException.class, failure -> assertThat(failure.isOfOneObject()).isTrue())
+          .hasMessageContainingAll("s3://shop/prefix/a", "storage class");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 2, 3, cde", "200, 4, 3, ef", "200, 9, 3, ''", "206, 2, 6, abcdef"})
+  void rangeIsRightIfTheServerSendsTheWholeObject(
+      int status, long offset, int length, String expected) throws IOException {
+    try (ObjectStore store = openStore(status, "abcdef", CREDENTIALS)) {
+      assertThat(store.readRange("a", offset, length)).asString(UTF_8).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void deletionFailsIfItsSuccessfulResponseListsAnError() {
     String body =
         "<DeleteResult><Error><Key>prefix/b</Key><Code>AccessDenied</Code></Error></DeleteResult>";

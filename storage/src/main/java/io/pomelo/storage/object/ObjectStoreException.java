@@ -11,7 +11,9 @@ public final class ObjectStoreException extends IOException {
     /** The credentials, the permissions or the bucket are wrong. */
     REFUSED,
     MISSING,
-    DAMAGED
+    DAMAGED,
+    /** A lifecycle rule has moved the object to a storage class that cannot be read directly. */
+    OFFLINE
   }
 
   private final Reason reason;
@@ -23,6 +25,8 @@ public final class ObjectStoreException extends IOException {
               case REFUSED -> "cannot use " + url;
               case MISSING -> "object " + url + " is missing";
               case DAMAGED -> "object " + url + " is damaged";
+              case OFFLINE ->
+                  "object " + url + " is in an archival storage class, and must be restored";
             }
             + (detail.isEmpty() ? "" : ": " + detail));
     this.reason = reason;
@@ -34,6 +38,6 @@ public final class ObjectStoreException extends IOException {
 
   /** Returns whether the store works, and only this object is unreadable. */
   public boolean isOfOneObject() {
-    return reason == Reason.MISSING || reason == Reason.DAMAGED;
+    return reason == Reason.MISSING || reason == Reason.DAMAGED || reason == Reason.OFFLINE;
   }
 }
