@@ -2,9 +2,10 @@ package io.pomelo.server.cluster;
 
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.NodeJvmOptions;
+import io.pomelo.server.support.DurableFiles;
 import java.io.IOException;
 import java.io.Reader;
-import java.io.Writer;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,9 +45,9 @@ record LaunchOptions(String cpuList, List<String> jvmOptions) {
     Properties properties = new Properties();
     properties.setProperty(CPU_LIST_KEY, cpuList);
     properties.setProperty(JVM_OPTIONS_KEY, String.join("\n", jvmOptions));
-    try (Writer writer = Files.newBufferedWriter(file)) {
-      properties.store(writer, null);
-    }
+    StringWriter text = new StringWriter();
+    properties.store(text, null);
+    DurableFiles.replaceFile(file, text.toString());
   }
 
   /** Returns the command line up to the main class. */

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -116,14 +115,7 @@ public final class Settings {
           (setting, value) -> generator.writeStringProperty(setting.getKey(), value.text()));
       generator.writeEndObject();
     }
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.writeString(
-        temporaryFile,
-        text.toString(),
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.DSYNC);
-    DurableFiles.renameFile(temporaryFile, file);
+    DurableFiles.replaceFile(file, text.toString());
   }
 
   /** Sets a value as its command-line flag does. */

@@ -80,9 +80,7 @@ public record ClusterDirectory(Path path) {
     if (nodes.isEmpty()) {
       Files.deleteIfExists(getProxyFile());
     } else {
-      Path temporaryFile = path.resolve("haproxy.cfg.tmp");
-      DurableFiles.renameFile(
-          Files.writeString(temporaryFile, HaproxyConfig.formatFile(nodes)), getProxyFile());
+      DurableFiles.replaceFile(getProxyFile(), HaproxyConfig.formatFile(nodes));
     }
   }
 
