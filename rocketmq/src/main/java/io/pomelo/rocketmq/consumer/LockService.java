@@ -181,8 +181,10 @@ final class LockService {
             : LeaderRequests.flatMapEach(
                     queues,
                     queue ->
-                        tracker
-                            .admitLock(change.session(), change.group(), queue)
+                        // A queue that is still locked would be admitted without a check.
+                        awaitDelayedRelease(change.group(), queue)
+                            .thenCompose(
+                                _ -> tracker.admitLock(change.session(), change.group(), queue))
                             .thenCompose(
                                 isAdmitted ->
                                     isAdmitted
@@ -197,17 +199,16 @@ final class LockService {
   }
 
   /**
-   * Returns {@code queue} once its delayed release has ended. A lock creates a subscription, so a
-   * client that {@code mayBroadcast} gets no queue in which its group has no offset.
+   * A lock creates a subscription, so a client that {@code mayBroadcast} gets no queue in which its
+   * group has no offset.
    */
   private CompletableFuture<List<LocalQueue>> selectLockableQueue(
       String group, LocalQueue queue, boolean mayBroadcast) {
-    CompletableFuture<?> release = awaitDelayedRelease(group, queue);
     if (!mayBroadcast) {
-      return release.thenApply(_ -> List.of(queue));
+      return CompletableFuture.completedFuture(List.of(queue));
     }
-    return release
-        .thenCompose(_ -> gateway.readOffsets(queue, group))
+    return gateway
+        .readOffsets(queue, group)
         .thenApply(
             state ->
                 state.subscribedAtMs() == 0

@@ -73,6 +73,18 @@ final class ScriptedRemotingClient {
   }
 
   boolean tryLock(String clientId, Subscriber subscriber, int queueNumber) {
+    return changeLock(RequestCode.LOCK_BATCH_MQ, clientId, subscriber, queueNumber)
+        .body()
+        .toString(ISO_8859_1)
+        .contains(subscriber.topic());
+  }
+
+  void releaseLock(String clientId, Subscriber subscriber, int queueNumber) {
+    changeLock(RequestCode.UNLOCK_BATCH_MQ, clientId, subscriber, queueNumber);
+  }
+
+  private Response changeLock(
+      RequestCode code, String clientId, Subscriber subscriber, int queueNumber) {
     String body =
         """
         {"consumerGroup":"%s","clientId":"%s",\
@@ -84,11 +96,7 @@ final class ScriptedRemotingClient {
                 subscriber.topic(),
                 subscriber.brokerName(),
                 queueNumber);
-    return checkSuccess(
-            scenario.awaitResult(startRequest(RequestCode.LOCK_BATCH_MQ, Map.of(), body)))
-        .body()
-        .toString(ISO_8859_1)
-        .contains(subscriber.topic());
+    return checkSuccess(scenario.awaitResult(startRequest(code, Map.of(), body)));
   }
 
   Response pullMessages(Subscriber subscriber, int queueNumber, long offset, int maxCount) {
