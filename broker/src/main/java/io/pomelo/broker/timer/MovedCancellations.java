@@ -164,7 +164,9 @@ final class MovedCancellations {
             id,
             found -> {
               found.forEach(history -> addHistory(index, history));
-              if (found.isEmpty()
+              // The found timers can be copies that a later move has left behind.
+              if (found.stream().noneMatch(history -> history.timer().position() == ownPosition)
+                  && !ownedTimersByIndex.containsKey(index)
                   && ownership.mayHaveMoved(ownPosition)
                   && !isDue(item.argument())) {
                 verifyPurgedTimer(index, new Timer(ownPosition, item.argument()));
@@ -215,6 +217,7 @@ final class MovedCancellations {
 
                 @Override
                 public void onFailure(IOException failure) {
+                  setFallback(index, CancelTimersResponse.UNVERIFIED);
                   countTimer();
                 }
               });

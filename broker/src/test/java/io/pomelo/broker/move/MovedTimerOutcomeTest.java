@@ -12,6 +12,7 @@ import io.pomelo.protocol.inspection.FoundMessage;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.record.GlobalRecordId;
+import io.pomelo.protocol.timer.CancelTimersResponse;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,39 @@ class MovedTimerOutcomeTest {
     assertThat(client.cancelTimer(firedId, earlyDueMs)).isEqualTo(ErrorCode.TIMER_ALREADY_FIRED);
     assertThat(client.cancelTimer(cancelledId, dueMs)).isEqualTo(ErrorCode.TIMER_NOT_FOUND);
     assertThat(cluster.readBodies()).doesNotContain("cancelled");
+  }
+
+  @Test
+  void cancellationCanBeRepeatedWhileTheFirstOwnerHasOnlyAFormerCopy() {
+    long distantDueMs = dueMs + Duration.ofHours(2).toMillis();
+    GlobalRecordId id = client.sendTimer("a", "timer", distantDueMs);
+    cluster.moveShard(0, 1);
+    purgeTimers(0);
+    cluster.moveShard(0, 0);
+    cluster.moveShard(0, 2);
+    assertThat(client.cancelTimer(id, distantDueMs)).isEqualTo(ErrorCode.NONE);
+    purgeTimers(2);
+
+    assertThat(client.cancelTimer(id, distantDueMs)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void repeatedCancellationIsUnverifiedIfTheFirstRecordIsUnreadable() {
+    long distantDueMs = dueMs + Duration.ofHours(2).toMillis();
+    client.sendTimer("a", "imported", distantDueMs + Duration.ofDays(1).toMillis());
+    cluster.moveShard(0, 1);
+    GlobalRecordId id = client.sendTimer("a", "timer", distantDueMs);
+    cluster.moveShard(0, 2);
+    assertThat(client.cancelTimer(id, distantDueMs)).isEqualTo(ErrorCode.NONE);
+    purgeTimers(2);
+    cluster.groups.get(1).storage.damageStoredRecords();
+
+    assertThat(client.cancelTimer(id, distantDueMs)).isEqualTo(CancelTimersResponse.UNVERIFIED);
+  }
+
+  /** Time passes in group {@code groupId} only, so the others keep their dead timers. */
+  private void purgeTimers(int groupId) {
+    cluster.groups.get(groupId).advanceMs(30_000);
   }
 
   private void passDueTime() {
