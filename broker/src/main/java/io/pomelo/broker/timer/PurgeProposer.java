@@ -26,9 +26,6 @@ final class PurgeProposer {
   private long nextMetadataCheckMs = Long.MIN_VALUE;
   private boolean hasUnappliedStep;
 
-  /** Whether the last full census follows a change of the shards. */
-  private boolean isCensusOfMove;
-
   PurgeProposer(
       BrokerContext context, QueueTable queues, ScheduleStore store, ShardOwnership ownership) {
     this.ownership = ownership;
@@ -40,19 +37,18 @@ final class PurgeProposer {
     sweep = store.startSweep(ownership::mayHaveMoved);
     sweep.schedulePass(context.clock().getMonotonicMs());
     countedVersion = queues.getMetadata().getVersion();
-    isCensusOfMove = ownership.getVersion() != 0;
   }
 
-  /** Returns whether the buckets' live counts may still include timers that a move has removed. */
-  boolean isCensusOfMoveDue() {
+  /** Returns whether the buckets' live counts may still include timers whose queue is gone. */
+  boolean isFullCensusDue() {
     return countedOwnershipVersion != ownership.getVersion()
-        || queues.getMetadata().getShards().version() > countedVersion
-        || (isCensusOfMove && !census.hasCountedAllBuckets());
+        || countedVersion != queues.getMetadata().getVersion()
+        || !census.hasCountedAllBuckets();
   }
 
-  /** While rewriting is paused, only the census that follows a handover runs. */
+  /** While rewriting is paused, only the census of all buckets runs. */
   void proposeDueCommands(long monotonicMs, boolean isRewritingPaused) {
-    if (isRewritingPaused && !isCensusOfMoveDue()) {
+    if (isRewritingPaused && !isFullCensusDue()) {
       return;
     }
     if (countedOwnershipVersion != ownership.getVersion()) {
@@ -89,7 +85,6 @@ final class PurgeProposer {
 
   /** A deletion, a handover or the end of an import may have left timers without their queue. */
   private void requireCensus(long monotonicMs) {
-    isCensusOfMove = isCensusOfMoveDue();
     census.countAllBuckets();
     sweep.schedulePass(monotonicMs);
   }

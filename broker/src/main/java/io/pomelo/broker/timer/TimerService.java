@@ -201,12 +201,12 @@ public final class TimerService implements BrokerComponent {
 
   /**
    * Returns, on the leader, whether {@link #countTimers} may be wrong until the next census,
-   * because a move has copied or removed timers.
+   * because a move has copied or removed timers, or a topic was deleted.
    */
   public boolean mayCountMovedTimers() {
     return queueTable.getMoves().getHiddenCount() > 0
         || moves.getVoidTimers().hasPendingTimers()
-        || (purgeProposer != null && purgeProposer.isCensusOfMoveDue());
+        || (purgeProposer != null && purgeProposer.isFullCensusDue());
   }
 
   /** See {@link ScheduleStore#startRangeCount}. It omits the timers that another group owns. */

@@ -223,6 +223,28 @@ class MoveServiceTest {
         .noneMatch(group -> group.getBroker().getTimers().mayCountMovedTimers());
   }
 
+  /** The source of a move pauses its purges for as long as the target reads. */
+  @Test
+  void timersOfATopicThatIsDeletedAfterAMoveDoNotCount() {
+    cluster.createTopic("reminders", 1, 0);
+    cluster.synchronizeMetadata();
+    client
+        .getProducer(0)
+        .send(
+            TestMessage.of(cluster.getPublishedTopic("reminders"), "a", "timer")
+                .withDeliverAtMs(cluster.getWallTimeMs() + 600_000));
+    cluster.moveShard(cluster.detachHashesFrom(1L << 31), 1);
+    cluster.runForMs(1000);
+    assertThat(countTimers(0)).isOne();
+
+    cluster.deleteTopic("reminders");
+    cluster.synchronizeMetadata();
+
+    assertThat(countTimers(0)).isZero();
+    cluster.runForMs(1000);
+    assertThat(readPendingTimers(0)).isZero();
+  }
+
   @Test
   void metricAndEstimatesCountEachTimerOnceDuringAndAfterAMove() {
     long nowMs = cluster.getWallTimeMs();
