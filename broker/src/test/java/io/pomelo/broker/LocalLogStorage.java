@@ -28,6 +28,7 @@ public final class LocalLogStorage implements RecordReader, LogRetention {
   private long cacheStartPosition;
   private long usableDiskBytes = 1L << 40;
   private boolean damaged;
+  private boolean hasTaskPerRecord;
   private long damagedEndPosition;
 
   LocalLogStorage(LocalReplicatedLog log, ManualExecutors executors) {
@@ -65,6 +66,9 @@ public final class LocalLogStorage implements RecordReader, LogRetention {
       if (!ReferenceChecksum.retainIfMatching(checksums[i], records, sizes[i])) {
         throw new AssertionError(
             "the reference to position " + positions[i] + " has the wrong checksum");
+      }
+      if (hasTaskPerRecord && i > 0) {
+        executors.coldRead.execute(() -> {});
       }
     }
     completeRead(() -> callback.onRead(records));
@@ -122,6 +126,11 @@ public final class LocalLogStorage implements RecordReader, LogRetention {
   /** Makes every record written so far need a cold read. */
   public void evictCache() {
     cacheStartPosition = log.getEndPosition();
+  }
+
+  /** Makes a read take one cold-read task for each record, as scattered records take one seek. */
+  public void enableTaskPerRecord() {
+    hasTaskPerRecord = true;
   }
 
   /** Makes cold reads fail. */

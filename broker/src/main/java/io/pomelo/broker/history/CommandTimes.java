@@ -8,6 +8,7 @@ import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.log.LogEntry;
 import io.pomelo.storage.log.ReadCallback;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Long2LongHashMap;
@@ -48,10 +49,24 @@ final class CommandTimes {
 
   /** Passes the time of each visible position to {@code onFound}, possibly before it returns. */
   void findTimes(long[] positions, Consumer<long[]> onFound) {
-    findTimes(positions, new long[positions.length], 0, onFound);
+    findTimes(positions, new long[positions.length], 0, Long.MAX_VALUE, onFound);
   }
 
-  private void findTimes(long[] positions, long[] timesMs, int first, Consumer<long[]> onFound) {
+  /**
+   * Like {@link #findTimes}, but passes only the times found within {@code durationMs}, which are
+   * those of a prefix with at least one position.
+   */
+  void findFirstTimes(long[] positions, long durationMs, Consumer<long[]> onFound) {
+    long deadlineMs = context.clock().getMonotonicMs() + durationMs;
+    findTimes(positions, new long[positions.length], 0, deadlineMs, onFound);
+  }
+
+  private void findTimes(
+      long[] positions, long[] timesMs, int first, long deadlineMs, Consumer<long[]> onFound) {
+    if (first > 0 && context.clock().getMonotonicMs() >= deadlineMs) {
+      onFound.accept(Arrays.copyOf(timesMs, first));
+      return;
+    }
     for (int index = first; index < positions.length; index++) {
       int current = index;
       long position = positions[index];
@@ -69,7 +84,7 @@ final class CommandTimes {
                     timesByCell.clear();
                   }
                   timesByCell.put(missingCell, timeMs);
-                  findTimes(positions, timesMs, current, onFound);
+                  findTimes(positions, timesMs, current, deadlineMs, onFound);
                 })
             .readBlock();
         return;
@@ -80,7 +95,7 @@ final class CommandTimes {
                 position,
                 timeMs -> {
                   timesMs[current] = timeline.clampTime(position, timeMs);
-                  findTimes(positions, timesMs, current + 1, onFound);
+                  findTimes(positions, timesMs, current + 1, deadlineMs, onFound);
                 })
             .readBlock();
         return;

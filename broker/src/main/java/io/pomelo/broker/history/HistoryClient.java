@@ -23,7 +23,9 @@ import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.log.ReadCallback;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -35,6 +37,7 @@ public final class HistoryClient implements RemoteHistory {
 
   private final BrokerContext context;
   private final Supplier<ClusterMetadata> metadata;
+  private final Map<Integer, AdaptivePageLimit> pageLimitsByGroupId = new HashMap<>();
 
   public HistoryClient(BrokerContext context, Supplier<ClusterMetadata> metadata) {
     this.context = context;
@@ -102,10 +105,13 @@ public final class HistoryClient implements RemoteHistory {
       SharedHistory.Query query,
       Consumer<SharedHistory> onRead,
       Consumer<IOException> onFailure) {
+    SharedHistory.Query limitedQuery =
+        new SharedHistory.Query(
+            query.offset(), getPageLimit(source).limitSize(query.maxBytes()), query.isSplit());
     sendRequest(
         source,
         FrameType.READ_HISTORY_MESSAGES,
-        new ReadHistoryMessagesRequest(source, 0, List.of(), query),
+        new ReadHistoryMessagesRequest(source, 0, List.of(), limitedQuery),
         body -> {
           SharedHistory history = SharedHistory.decode(body);
           if (isIntact(history.page())) {
@@ -149,6 +155,20 @@ public final class HistoryClient implements RemoteHistory {
           .execute(() -> onFailure.accept(new HistoryLostException(source, Long.MAX_VALUE)));
       return;
     }
+    NodeRequestSender.Callback callback =
+        new NodeRequestSender.Callback() {
+          @Override
+          public void onResponse(ByteBuf response) {
+            onResponse.accept(response);
+          }
+
+          @Override
+          public void onFailure(ErrorCode errorCode, ErrorResponse error) {
+            IOException failure = createFailure(source, errorCode + ": " + error.message());
+            failure.initCause(new PomeloException(errorCode, error.message()));
+            onFailure.accept(failure);
+          }
+        };
     context
         .peers()
         .sendToLeader(
@@ -156,19 +176,14 @@ public final class HistoryClient implements RemoteHistory {
             type,
             body,
             TIMEOUT_MS,
-            new NodeRequestSender.Callback() {
-              @Override
-              public void onResponse(ByteBuf response) {
-                onResponse.accept(response);
-              }
+            type == FrameType.READ_HISTORY_MESSAGES
+                ? getPageLimit(source).measureRequest(callback)
+                : callback);
+  }
 
-              @Override
-              public void onFailure(ErrorCode errorCode, ErrorResponse error) {
-                IOException failure = createFailure(source, errorCode + ": " + error.message());
-                failure.initCause(new PomeloException(errorCode, error.message()));
-                onFailure.accept(failure);
-              }
-            });
+  private AdaptivePageLimit getPageLimit(HistorySource source) {
+    return pageLimitsByGroupId.computeIfAbsent(
+        source.groupId(), _ -> new AdaptivePageLimit(context.clock()));
   }
 
   private static UnavailableException createFailure(HistorySource source, String cause) {
@@ -194,7 +209,8 @@ public final class HistoryClient implements RemoteHistory {
     }
 
     void requestRest() {
-      int endIndex = Math.min(offsets.size(), recordCount + MessagePage.MAX_OFFSET_COUNT);
+      int maxCount = getPageLimit(source).limitSize(MessagePage.MAX_OFFSET_COUNT);
+      int endIndex = Math.min(offsets.size(), recordCount + maxCount);
       sendRequest(
           source,
           FrameType.READ_HISTORY_MESSAGES,

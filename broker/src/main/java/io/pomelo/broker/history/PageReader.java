@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
  * Reads a queue's messages for an import, whether they are its own, inherited, imported or remote.
  */
 public final class PageReader {
+  /**
+   * The time of each message can take serial reads of the log. A page ends after this long a
+   * search, well within the timeout of the request for it.
+   */
+  private static final long MAX_TIME_SEARCH_MS = 250;
+
   /** Receives one outcome, after the call that began the read has returned. */
   public interface Callback {
     /** The page is on the heap, and needs no release. */
@@ -55,7 +61,7 @@ public final class PageReader {
 
   /**
    * Reads the first messages of {@code range}, which is not empty and does not exceed the queue's
-   * end. The page ends with the record that reaches {@code maxBytes}.
+   * end. The page ends with the record that reaches {@code maxBytes}, or earlier if reads are slow.
    *
    * @param targetQueueId the queue id that the records get
    */
@@ -81,7 +87,7 @@ public final class PageReader {
 
   /**
    * Reads the first messages of {@code sharedQueues}, whose shares have one key, from the lowest of
-   * their offsets. The page ends with the record that reaches {@code maxBytes}.
+   * their offsets. The page ends as that of {@link #readPage}.
    */
   public void readSharedPage(List<SharedQueue> sharedQueues, int maxBytes, Callback callback) {
     new SharedRead(sharedQueues, maxBytes, callback).readEntries();
@@ -260,9 +266,20 @@ public final class PageReader {
                 .map(block::getTimeMs)
                 .toArray());
       } else {
-        times.findTimes(
+        times.findFirstTimes(
             indexes.stream().mapToLong(entries::getVisiblePosition).toArray(),
-            timesMs -> readRecords(entries, timesMs));
+            MAX_TIME_SEARCH_MS,
+            timesMs -> {
+              truncateSelection(entries, timesMs.length);
+              readRecords(entries, timesMs);
+            });
+      }
+    }
+
+    private void truncateSelection(IndexEntries entries, int recordCount) {
+      if (recordCount < indexes.size()) {
+        endOffset = entries.getFirstOffset() + indexes.get(recordCount);
+        indexes.subList(recordCount, indexes.size()).clear();
       }
     }
 

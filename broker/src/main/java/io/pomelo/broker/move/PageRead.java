@@ -38,6 +38,12 @@ final class PageRead {
   private static final int RECORDS_PER_READ = 256;
 
   /**
+   * A page with items ends after this time, because a timeout would discard them. It exceeds a
+   * freeze, which a further page would only delay.
+   */
+  private static final long MAX_COPY_MS = 900;
+
+  /**
    * The timers within the horizon are read while the shard is frozen, so a burst must pass first.
    */
   private static final long MAX_NEAR_BYTES = 16 << 20;
@@ -69,6 +75,7 @@ final class PageRead {
   private final long journalEndOffset;
   private final long freezeId;
   private final long horizonMs;
+  private final long deadlineMs;
 
   private Stage stage = Stage.OLDER_TIMERS;
   private @Nullable BacklogRead backlog;
@@ -101,6 +108,7 @@ final class PageRead {
     this.request = request;
     this.read = read;
     this.obstacleFinder = obstacleFinder;
+    deadlineMs = context.getMonotonicMs() + MAX_COPY_MS;
     shard = context.createSourceQueues(move);
     if (read.maxBytes() == 0) {
       // The page only empties the queues whose copies are no backlog any more.
@@ -131,7 +139,7 @@ final class PageRead {
     }
     boolean canContinue = true;
     while (canContinue && !isFinished && !isReading && (backlog == null || !backlog.isReading())) {
-      if (getFreeBytes() <= 0) {
+      if (getFreeBytes() <= 0 || isOverdue()) {
         sendPage(ShardPage.Status.PARTIAL, "");
       } else {
         canContinue = advanceStage();
@@ -163,6 +171,13 @@ final class PageRead {
 
   private long getFreeBytes() {
     return read.maxBytes() - items.getCost();
+  }
+
+  /** A page that has caught up is finished, however late, or the shard could never freeze. */
+  private boolean isOverdue() {
+    return items.getCost() > 0
+        && stage.compareTo(Stage.NEAR_TIMERS) < 0
+        && context.getMonotonicMs() >= deadlineMs;
   }
 
   /** Returns false if the stage must wait for a later poll. */
