@@ -68,11 +68,12 @@ Independent models reported these, most by reading. A test reproduced each fixed
 | A region that missed two failovers is not fenced | [Fixed](bugs/region-unfenced-after-two-failovers.md) |
 | A restored cluster adopts the original's region plan | [Fixed](bugs/old-region-disables-restored-cluster.md) |
 | A replaced, spare or fenced node may accept a deleted credential | [Fixed](bugs/user-removed-node-accepts-deleted-credential.md); a change of the region plan with it was not tried |
+| A repeated `failover --force` may fail back | [Fixed](bugs/repeated-failover-fails-back.md) |
 | A failover loses a dead letter whose original is acknowledged | [Reproduced](bugs/failover-loses-unshipped-dead-letter.md) |
 | A range that is damaged on every replica may stop uploads; a missing manifest page fails every sweep; slow reads may evict each other's directories | Not tried |
 | A timer that fires during a rejoin may be sent after a later one | Not tried |
 | A rejoin may report refused decisions and timeouts as conflicts; its dry run shows no id that a stock application knows | Not tried |
-| A group that was added after a failover may keep a replica active; a repeated `failover --force` may fail back | Not tried |
+| A group that was added after a failover may keep a replica active | Not tried |
 | `cluster restore --directory` is refused after `standby remove` | Not tried |
 
 ### RocketMQ clients

@@ -47,8 +47,8 @@ public final class RegionFailover {
   }
 
   /**
-   * Selects the standby region, and changes nothing. If that is lost during a switchover, it
-   * selects the region that was taking over.
+   * Selects the standby region, and changes nothing. If that is lost or fenced during a switchover
+   * or a failover, it selects the region that was taking over.
    */
   public static RegionFailover prepareFailover(RegionView view) {
     view.checkHasStandby();
@@ -60,12 +60,19 @@ public final class RegionFailover {
               ? "the primary region serves, and the other is fenced; run 'pomelo cluster standby rejoin'"
               : "the primary region serves and the standby is current; 'pomelo cluster standby switchover' loses nothing");
     }
+    RegionFailover toPrimary = new RegionFailover(view, plan.isSecondPrimary());
+    boolean canPrimaryServe = toPrimary.findObstacle().isEmpty();
     Optional<String> obstacle = toStandby.findObstacle();
+    if (obstacle.isEmpty() && plan.isStandbyFenced() && canPrimaryServe) {
+      // A repeated command must not undo the failover that it has begun.
+      obstacle =
+          Optional.of(
+              "it is fenced, and each group has a running majority in the primary region; wait for their leaders, or stop the primary's nodes to return to the fenced region");
+    }
     if (obstacle.isEmpty()) {
       return toStandby;
     }
-    RegionFailover toPrimary = new RegionFailover(view, plan.isSecondPrimary());
-    if (view.isSwitching() && toPrimary.findObstacle().isEmpty()) {
+    if (view.isSwitching() && canPrimaryServe) {
       return toPrimary;
     }
     throw NodeReplacement.newRefusal("the standby region cannot take over: " + obstacle.get());
