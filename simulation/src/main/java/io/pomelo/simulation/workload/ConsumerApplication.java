@@ -83,8 +83,15 @@ final class ConsumerApplication {
     }
     if (isOrdered) {
       workload
-          .getHandlerCalls()
-          .runCall(process, group, message, /* mayBeDeadLetter= */ () -> false);
+          .getAcknowledgementChecker()
+          .runCall(
+              group,
+              message,
+              /* isSuccessful= */ !isFailing,
+              () ->
+                  workload
+                      .getHandlerCalls()
+                      .runCall(process, group, message, /* mayBeDeadLetter= */ () -> false));
     }
     if (isFailing) {
       throw new IOException("injected handler failure");

@@ -41,6 +41,7 @@ public final class SimulatedWorkload {
   private final List<String> consumerGroups;
   private final PromiseChecker checker;
   private final HandlerCalls handlerCalls;
+  private final AcknowledgementChecker acknowledgementChecker;
   private final TransactionLedger ledger;
   private final TopicAdministrator administrator;
   private final UnorderedGroup unorderedGroup = new UnorderedGroup();
@@ -68,6 +69,7 @@ public final class SimulatedWorkload {
             () -> Instant.ofEpochMilli(kernel.getWallTimeMs()),
             RECENT_MESSAGE_COUNT);
     handlerCalls = new HandlerCalls(kernel);
+    acknowledgementChecker = new AcknowledgementChecker(kernel, cluster);
     ledger = new TransactionLedger(checker);
     administrator = new TopicAdministrator(kernel, this::isSending);
   }
@@ -147,6 +149,11 @@ public final class SimulatedWorkload {
     return clients;
   }
 
+  /** Returns the ordered consumer groups, whose deliveries the checker receives. */
+  public List<String> getConsumerGroups() {
+    return consumerGroups;
+  }
+
   public PromiseChecker getChecker() {
     return checker;
   }
@@ -211,6 +218,7 @@ public final class SimulatedWorkload {
   public void checkCompleteHistory() {
     checker.reportMissingMessages();
     checkPromises();
+    acknowledgementChecker.checkCompleteHistory();
     if (settings.unorderedMemberCount() > 0) {
       unorderedGroup
           .findMismatch()
@@ -253,6 +261,10 @@ public final class SimulatedWorkload {
 
   WorkloadSettings getSettings() {
     return settings;
+  }
+
+  AcknowledgementChecker getAcknowledgementChecker() {
+    return acknowledgementChecker;
   }
 
   TransactionLedger getLedger() {
