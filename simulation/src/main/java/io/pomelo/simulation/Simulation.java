@@ -311,6 +311,7 @@ public final class Simulation {
 
   private void startGrowth() {
     workload.getChecker().expectSplits();
+    invariants.enableOffsetChecks();
     operator = new GrowthOperator(kernel, cluster, workload);
     operator.startOperations();
   }
@@ -399,7 +400,7 @@ public final class Simulation {
     runUntil("the cluster is idle", cluster::isIdle);
     invariants.checkFinalState(cluster.listMachinesInService());
     Runnable restart = stopNodes();
-    if (cluster.listMachinesInService().stream().anyMatch(disks::hasUnrepairedDamage)) {
+    if (cluster.listMachinesInService().stream().anyMatch(DiskChecker::hasUnrepairedDamage)) {
       // The verifier sees a file only once a checkpoint lists it, which may be the last one.
       restart.run();
       runUntil("all nodes have restarted", cluster::isHealthy);

@@ -38,6 +38,8 @@ final class BrokerAudit {
   private final Replica<Broker> replica;
   private final Broker broker;
   private final GroupHistory history;
+  private final OffsetHistory offsets;
+  private final MovedHistoryAudit movedHistory;
   private final IndexEntries cachedEntries = new IndexEntries(READ_ENTRY_COUNT);
   private final Map<Integer, Long> nextOffsetsByQueueId = new HashMap<>();
   private final Map<Integer, Expiry> expiriesByQueueId = new HashMap<>();
@@ -47,12 +49,20 @@ final class BrokerAudit {
   /** From winning an election until the replica follows and has synced all that is committed. */
   private boolean mayApplyUnsynced;
 
-  BrokerAudit(Kernel kernel, Machine machine, Replica<Broker> replica, GroupHistory history) {
+  BrokerAudit(
+      Kernel kernel,
+      Machine machine,
+      Replica<Broker> replica,
+      GroupHistory history,
+      OffsetHistory offsets) {
     this.kernel = kernel;
     this.machine = machine;
     this.replica = replica;
     this.history = history;
+    this.offsets = offsets;
     broker = replica.getStateMachine();
+    movedHistory =
+        new MovedHistoryAudit(broker.getQueues(), this::checkOffsets, this::checkReadFailure);
     history.addQueueTable(broker.getQueues());
   }
 
@@ -81,6 +91,9 @@ final class BrokerAudit {
       checkMemory();
       checkMinRetention();
       readIndexes();
+      if (offsets.isEnabled()) {
+        movedHistory.readParts();
+      }
     }
   }
 
@@ -167,6 +180,7 @@ final class BrokerAudit {
           .forEach(queue -> history.recordMergingQueue(queue.queueId()));
     }
     history.checkIndexEntries(machine, queueId, entries);
+    checkOffsets(queueId, entries);
     long limit = getApplyLimit(replica.getStatus());
     // A flipped bit can shorten the log below the checkpoint. The replica then serves no reads.
     boolean isRepairingLog =
@@ -187,11 +201,37 @@ final class BrokerAudit {
     }
   }
 
+  private void checkOffsets(int queueId, IndexEntries entries) {
+    offsets.checkEntries(machine, broker.getQueues(), queueId, entries);
+  }
+
   /** Only a leader applies what it has not synced, and none of that may survive its process. */
   private long getApplyLimit(ReplicaStatus status) {
     return mayApplyUnsynced
         ? status.commitPosition()
         : Math.min(status.commitPosition(), status.durablePosition());
+  }
+
+  private void checkReadFailure(int queueId, long offset, IOException failure) {
+    ReplicaStatus status = replica.getStatus();
+    // A replica that awaits a snapshot has dropped its log, and a stopped one has closed it.
+    boolean isLogDropped =
+        failure instanceof LogRangeException
+            && (status.startPosition() > status.appliedPosition()
+                || machine.findReplicas().isEmpty());
+    if (!machine.isInjectedFailure(failure)
+        && !isLogDropped
+        && !(failure instanceof RemoteIndex.UnavailableException)) {
+      kernel.failRun(
+          "I3: "
+              + machine
+              + " cannot read offset "
+              + offset
+              + " of queue "
+              + queueId
+              + " from an intact disk",
+          failure);
+    }
   }
 
   private final class DiskRead implements QueueIndexStore.ReadCallback {
@@ -214,25 +254,7 @@ final class BrokerAudit {
     public void onFailure(IOException failure) {
       isReading = false;
       nextOffsetsByQueueId.put(queueId, offset + READ_ENTRY_COUNT);
-      ReplicaStatus status = replica.getStatus();
-      // A replica that awaits a snapshot has dropped its log, and a stopped one has closed it.
-      boolean isLogDropped =
-          failure instanceof LogRangeException
-              && (status.startPosition() > status.appliedPosition()
-                  || machine.findReplicas().isEmpty());
-      if (!machine.isInjectedFailure(failure)
-          && !isLogDropped
-          && !(failure instanceof RemoteIndex.UnavailableException)) {
-        kernel.failRun(
-            "I3: "
-                + machine
-                + " cannot read offset "
-                + offset
-                + " of queue "
-                + queueId
-                + " from an intact disk",
-            failure);
-      }
+      checkReadFailure(queueId, offset, failure);
     }
   }
 }

@@ -70,7 +70,7 @@ public final class DiskChecker implements ClusterObserver {
     }
   }
 
-  public boolean hasUnrepairedDamage(Machine machine) {
+  public static boolean hasUnrepairedDamage(Machine machine) {
     return machine.getDisk().mayHoldDamage() && !verifyDisk(machine).isValid();
   }
 

@@ -24,6 +24,7 @@ public final class InvariantChecker implements ClusterObserver {
   private final Kernel kernel;
   private final int replicaCount;
   private final ReleaseChecker releases;
+  private final OffsetHistory offsets;
   private final Map<Term, Machine> leadersByTerm = new HashMap<>();
   private final Map<Integer, GroupHistory> historiesByGroupId = new HashMap<>();
   private final Map<Machine, BrokerAudit> audits = new LinkedHashMap<>();
@@ -32,6 +33,12 @@ public final class InvariantChecker implements ClusterObserver {
     this.replicaCount = replicaCount;
     this.kernel = kernel;
     releases = new ReleaseChecker(kernel, replicaCount);
+    offsets = new OffsetHistory(kernel);
+  }
+
+  /** Also compares offsets across groups, whose reads cause requests between the groups. */
+  public void enableOffsetChecks() {
+    offsets.enableChecks();
   }
 
   @Override
@@ -51,7 +58,8 @@ public final class InvariantChecker implements ClusterObserver {
               machine,
               replica,
               historiesByGroupId.computeIfAbsent(
-                  groupId, _ -> new GroupHistory(kernel, replicaCount)));
+                  groupId, _ -> new GroupHistory(kernel, replicaCount)),
+              offsets);
       audits.put(machine, audit);
     }
     audit.checkSample(replica.getStatus());
