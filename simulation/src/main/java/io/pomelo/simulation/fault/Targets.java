@@ -1,5 +1,6 @@
 package io.pomelo.simulation.fault;
 
+import io.pomelo.simulation.check.DiskChecker;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.ReplicaGroup;
 import io.pomelo.simulation.cluster.SimulatedCluster;
@@ -70,13 +71,15 @@ final class Targets {
     return target;
   }
 
-  /** Begins an outage once faults affect a majority of one broker group. */
+  /** Begins an outage once faults or unrepaired damage affect a majority of one broker group. */
   void markAffected(Machine machine) {
     affectedMachines.add(machine);
     List<Machine> group =
         cluster.findBrokerGroup(machine).map(ReplicaGroup::getMachines).orElse(List.of());
     if (group.stream()
-            .filter(member -> affectedMachines.contains(member) || member.getDisk().mayHoldDamage())
+            .filter(
+                member ->
+                    affectedMachines.contains(member) || DiskChecker.hasUnrepairedDamage(member))
             .count()
         > (cluster.getSettings().replicaCount() - 1) / 2) {
       beginOutage();
