@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Mixes the standby commands with added groups, rebuilt nodes and link failures in a random order.
- * The system property {@code region.seeds} sets the number of seeds.
+ * The system properties {@code region.firstSeed} and {@code region.seeds} set the first seed and
+ * the number of seeds.
  */
 class RegionSeedsTest {
   private static final int STEP_COUNT = 10;
@@ -31,7 +32,8 @@ class RegionSeedsTest {
   }
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("region.seeds", 12));
+    long firstSeed = Long.getLong("region.firstSeed", 1);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("region.seeds", 12));
   }
 
   @ParameterizedTest(name = "seed {0}")
