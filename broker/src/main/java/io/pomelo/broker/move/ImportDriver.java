@@ -3,6 +3,7 @@ package io.pomelo.broker.move;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
+import io.pomelo.broker.history.AdaptivePageLimit;
 import io.pomelo.broker.move.BacklogCopyLimit.Action;
 import io.pomelo.broker.shard.MovingShard;
 import io.pomelo.broker.transaction.TransactionMoves;
@@ -73,6 +74,7 @@ final class ImportDriver {
   private final ImportThrottle throttle;
   private final HandoverPacer pacer;
   private final BacklogCopyLimit copyLimit = new BacklogCopyLimit();
+  private final AdaptivePageLimit pageLimit;
   private final int queueCount;
   private final long moveId;
   private final int sourceGroupId;
@@ -103,6 +105,7 @@ final class ImportDriver {
     this.context = context;
     this.state = state;
     this.throttle = throttle;
+    pageLimit = new AdaptivePageLimit(context.broker().clock());
     moveId = move.getId();
     sourceGroupId = move.move().sourceGroupId();
   }
@@ -242,10 +245,11 @@ final class ImportDriver {
             Math.max(state.getMinHorizonMs(), majorityTimeMs + HORIZON_LEAD_MS),
             isReclaiming
                 ? 0
-                : (int)
-                    Math.min(
-                        ReadShardRequest.MAX_PAGE_BYTES,
-                        broker.options().getMaxUnappliedBytes() / PAGE_DIVISOR),
+                : pageLimit.limitSize(
+                    (int)
+                        Math.min(
+                            ReadShardRequest.MAX_PAGE_BYTES,
+                            broker.options().getMaxUnappliedBytes() / PAGE_DIVISOR)),
             Math.clamp(
                 (maxStagedCount - ShardImports.SPARE_STAGED_RECORDS) / 2, 0, Integer.MAX_VALUE),
             broker.log().getFormatVersion() >= FormatVersion.V5);
@@ -389,6 +393,32 @@ final class ImportDriver {
   private void sendRequest(
       FrameType type, Encodable body, long timeoutMs, Consumer<ByteBuf> responseHandler) {
     isBusy = true;
+    NodeRequestSender.Callback callback =
+        new NodeRequestSender.Callback() {
+          @Override
+          public void onResponse(ByteBuf response) {
+            isBusy = false;
+            failureCount = 0;
+            timeoutCount = 0;
+            try {
+              if (!isClosed && context.broker().log().isLeader()) {
+                responseHandler.accept(response);
+              }
+            } catch (PomeloException damage) {
+              waitFor(
+                  "the source's response is invalid: " + damage.getMessage(), MAX_RETRY_DELAY_MS);
+            }
+          }
+
+          @Override
+          public void onFailure(ErrorCode errorCode, ErrorResponse error) {
+            isBusy = false;
+            timeoutCount += errorCode == ErrorCode.TIMEOUT ? 1 : 0;
+            waitFor(
+                "broker group " + sourceGroupId + ": " + error.message(),
+                Math.min(MAX_RETRY_DELAY_MS, MIN_RETRY_DELAY_MS * ++failureCount));
+          }
+        };
     context
         .broker()
         .peers()
@@ -397,32 +427,7 @@ final class ImportDriver {
             type,
             body,
             timeoutMs,
-            new NodeRequestSender.Callback() {
-              @Override
-              public void onResponse(ByteBuf response) {
-                isBusy = false;
-                failureCount = 0;
-                timeoutCount = 0;
-                try {
-                  if (!isClosed && context.broker().log().isLeader()) {
-                    responseHandler.accept(response);
-                  }
-                } catch (PomeloException damage) {
-                  waitFor(
-                      "the source's response is invalid: " + damage.getMessage(),
-                      MAX_RETRY_DELAY_MS);
-                }
-              }
-
-              @Override
-              public void onFailure(ErrorCode errorCode, ErrorResponse error) {
-                isBusy = false;
-                timeoutCount += errorCode == ErrorCode.TIMEOUT ? 1 : 0;
-                waitFor(
-                    "broker group " + sourceGroupId + ": " + error.message(),
-                    Math.min(MAX_RETRY_DELAY_MS, MIN_RETRY_DELAY_MS * ++failureCount));
-              }
-            });
+            type == FrameType.READ_SHARD ? pageLimit.measureRequest(callback) : callback);
   }
 
   private void waitFor(String cause, long delayMs) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.ManualExecutors.TaskQueue;
@@ -60,7 +59,6 @@ class SlowDiskMoveTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "move-repeats-slow-page", message = "the copy has ended")
   void backlogOfScatteredRecordsMoves() {
     sendMessages(MESSAGE_COUNT, MessageRecord.NOT_DELAYED);
     // The times of imported messages need no header reads.
