@@ -124,34 +124,33 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
 
   private CompletableFuture<ResetPlan> planQueues(
       String consumerGroup, String topicName, ResetTarget target) {
-    return requests
-        .loadView(topicName)
-        .thenCompose(
-            view -> {
-              TopicMetadata topic = view.getMetadata().getTopic(topicName);
-              return describeSubscription(consumerGroup, topic)
-                  .thenCompose(
-                      parts ->
-                          LeaderRequests.flatMapEach(
-                              parts,
-                              part ->
-                                  LeaderRequests.mapEach(
-                                      part.queues(),
-                                      queue -> planQueue(view, part.groupId(), queue, target))))
-                  .thenApply(
-                      resets ->
-                          new ResetPlan(
-                              consumerGroup,
-                              topic,
-                              resets.stream()
-                                  .sorted(Comparator.comparingInt(QueueReset::queue))
-                                  .toList()));
-            });
+    return requests.readInLayout(
+        view -> {
+          TopicMetadata topic = view.getMetadata().getTopic(topicName);
+          return describeSubscription(consumerGroup, topic)
+              .thenCompose(
+                  parts ->
+                      LeaderRequests.flatMapEach(
+                          parts,
+                          part ->
+                              LeaderRequests.mapEach(
+                                  part.queues(),
+                                  queue -> planQueue(view, part.groupId(), queue, target))))
+              .thenApply(
+                  resets ->
+                      new ResetPlan(
+                          consumerGroup,
+                          topic,
+                          resets.stream()
+                              .sorted(Comparator.comparingInt(QueueReset::queue))
+                              .toList()));
+        },
+        topicName);
   }
 
   /**
    * Describes all queues of the topic, also in the broker groups that lack the subscription. Fails
-   * if all lack it.
+   * if all lack it, and with QUEUE_SEALED if a queue that has left might have it.
    */
   private CompletableFuture<List<GroupQueues>> describeSubscription(
       String consumerGroup, TopicMetadata topic) {
@@ -166,7 +165,13 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
               if (parts.stream()
                   .flatMap(part -> part.queues().stream())
                   .allMatch(queue -> queue.watermark() == QueueDescription.NO_SUBSCRIPTION)) {
-                throw newNoSubscriptionException(consumerGroup, topic.name());
+                throw parts.stream()
+                        .allMatch(
+                            part ->
+                                LeaderRequests.containsAllQueues(
+                                    part.queues(), topic, part.groupId()))
+                    ? newNoSubscriptionException(consumerGroup, topic.name())
+                    : newLayoutChangeException();
               }
               return parts;
             });
@@ -180,12 +185,12 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
   @Override
   public CompletableFuture<Void> applyResetAsync(ResetPlan plan) {
     return requests
-        .loadView()
-        .thenApply(view -> plan.toRequest(new UUID(0, 0)).getTopic(view.getMetadata()))
-        .thenCompose(
-            topic ->
-                describeSubscription(plan.consumerGroup(), topic)
-                    .thenAccept(parts -> checkOffsets(plan, topic, parts)))
+        .readInLayout(
+            view -> {
+              TopicMetadata topic = plan.toRequest(new UUID(0, 0)).getTopic(view.getMetadata());
+              return describeSubscription(plan.consumerGroup(), topic)
+                  .thenAccept(parts -> checkOffsets(plan, topic, parts));
+            })
         .thenCompose(
             checked ->
                 requests
@@ -269,15 +274,16 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
         "consumer group '%s' has no subscription to topic '%s'".formatted(consumerGroup, topic));
   }
 
+  private static PomeloException newLayoutChangeException() {
+    return new PomeloException(
+        ErrorCode.QUEUE_SEALED, "the topic's queues are being split or moved; repeat the reset");
+  }
+
   private CompletableFuture<QueueReset> planQueue(
       MetadataLookup view, int groupId, QueueDescription queue, ResetTarget target) {
     int index =
         view.findQueue(groupId, queue.queueId())
-            .orElseThrow(
-                () ->
-                    new PomeloException(
-                        ErrorCode.METADATA_STALE,
-                        "the topic's queues changed while the reset was planned"))
+            .orElseThrow(ClusterConsumerGroupAdmin::newLayoutChangeException)
             .queue()
             .index();
     CompletableFuture<Long> offset =

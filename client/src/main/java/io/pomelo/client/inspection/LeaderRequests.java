@@ -285,7 +285,7 @@ public final class LeaderRequests {
                     : sender.apply(topic.layoutVersion()));
   }
 
-  private static boolean containsAllQueues(
+  static boolean containsAllQueues(
       List<QueueDescription> descriptions, TopicMetadata topic, int groupId) {
     Set<Integer> describedIds =
         descriptions.stream().map(QueueDescription::queueId).collect(Collectors.toSet());
