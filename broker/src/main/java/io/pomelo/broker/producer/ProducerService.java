@@ -1,5 +1,6 @@
 package io.pomelo.broker.producer;
 
+import io.pomelo.protocol.region.RegionPlan;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.admission.AdmissionScheduler;
 import io.pomelo.broker.admission.FairQueue;
@@ -142,6 +143,8 @@ public final class ProducerService implements BrokerComponent {
                     new ClockReading(
                         new LeaderTime(clockId, context.clock().getMonotonicNanos()),
                         context.log().getFormatVersion())));
+    context.dispatcher().registerLeaderHandler(FrameType.GET_STANDBY_END, Function.identity(),
+        (request, _) -> request.sendResponse(target -> target.writeLong(getStandbyEndId())));
 
     context
         .dispatcher()
@@ -348,19 +351,30 @@ public final class ProducerService implements BrokerComponent {
       session.endBatch(response);
       sessions.addRejectionCount(session.getRejectionCount() - previousRejectionCount);
       if (wasAdmittedHere) {
-        command.sendResponse(new PacedProduceResponse(response, computeBatchIntervalNanos()));
+        command.sendResponse(new PacedProduceResponse(response, computeBatchIntervalNanos(), hasStandby()));
         metrics.recordResponse(arrivalNanos, batch.recordCount(), body.readableBytes(), response);
       }
     } else {
       session
           .findResponse(batch.sequence())
           .ifPresentOrElse(
-              command::sendResponse,
+              response -> command.sendResponse(new PacedProduceResponse(response, 0, hasStandby())),
               () ->
                   command.sendError(
                       ErrorCode.OUT_OF_ORDER_SEQUENCE, describeSequenceGap(batch, lastSequence)));
     }
     return true;
+  }
+
+  private boolean hasStandby() {
+    return context.log().getStandbyPosition() != Long.MAX_VALUE;
+  }
+
+  /** Returns the record id at which the standby's log ends, or Long.MAX_VALUE if none is current. */
+  private long getStandbyEndId() {
+    return hasStandby() && context.log().getStandbyLagMs() <= RegionPlan.MAX_SWITCHOVER_LAG_MS
+        ? context.recordIds().toId(Math.min(context.log().getStandbyPosition(), context.log().getAppliedPosition()))
+        : Long.MAX_VALUE;
   }
 
   /** Thousands of producers that each pipeline small batches would saturate the network threads. */

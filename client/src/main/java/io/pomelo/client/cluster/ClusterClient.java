@@ -22,6 +22,7 @@ public final class ClusterClient {
   private final ResourceRegistry producers;
   private final ResourceRegistry operations;
   private final GroupOutages groupOutages = new GroupOutages();
+  private final StandbyConfirmer standbyConfirmer = new StandbyConfirmer(this);
   private volatile Clock clock;
 
   /** Takes ownership of {@code runtime}. Nothing is connected before the first request. */
@@ -74,6 +75,10 @@ public final class ClusterClient {
 
   public GroupOutages getGroupOutages() {
     return groupOutages;
+  }
+
+  public StandbyConfirmer getStandbyConfirmer() {
+    return standbyConfirmer;
   }
 
   public LeaderChannel getGroupLeader(int groupId) {

@@ -402,6 +402,9 @@ final class ProducerSession {
 
   private void handleResponse(SequencedBatch entry, PacedProduceResponse response) {
     entry.response = response.outcome();
+    if (response.hasStandby()) {
+ cluster.getStandbyConfirmer().recordStandby(groupId);
+}
     batchPacer.recordResponse(
         countWindowSends(), entry.transmittedAtNanos, response.commitIntervalNanos());
     leader.setBatchExpected(batchPacer.isBatching() && requestsInFlight > 0);

@@ -1,5 +1,6 @@
 package io.pomelo.grpc.consumer;
 
+import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ReceivedMessage;
@@ -104,6 +105,7 @@ final class FailureCopier {
                         _ ->
                             offer.copyMessage(
                                 received -> producer.sendAsync(copyFactory.apply(received)))))
+        .thenCompose(stored -> gateway.getCluster().getStandbyConfirmer().awaitRecord(((StoredMessage) stored).id()))
         .whenComplete(
             (_, failure) -> {
               if (failure != null && gateway.getMonotonicNanos() - nextLogNanos >= 0) {

@@ -1,5 +1,6 @@
 package io.pomelo.rocketmq.producer;
 
+import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.client.Message;
 import io.pomelo.client.SendResult;
 import io.pomelo.client.consumer.origin.OriginTopic;
@@ -95,7 +96,13 @@ final class RetryService {
                           maxReconsumeCount,
                           deadline));
             })
+        .thenCompose(this::awaitStandby)
         .thenApply(_ -> RemotingResponse.EMPTY);
+  }
+
+  /** The response to a copy lets the consumer commit past the original. */
+  CompletableFuture<?> awaitStandby(SendResult copy) {
+    return gateway.getCluster().getStandbyConfirmer().awaitRecord(((StoredMessage) copy).id());
   }
 
   private Copy createCopy(String group, LocatedMessage failed) {

@@ -121,6 +121,7 @@ public final class SendService {
               .anyMatch(member -> !member.getConsumer(group).isPushConsumer());
       return retries
           .storeResentMessage(send, isPullConsumer, deadline)
+          .thenCompose(stored -> { windowRelease.run(); return retries.awaitStandby(stored).thenApply(_ -> stored); })
           .thenCompose(
               stored ->
                   createResponse(

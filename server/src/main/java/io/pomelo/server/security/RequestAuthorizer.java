@@ -207,6 +207,7 @@ public final class RequestAuthorizer {
           checkBody(CloseSessionRequest::decode, close -> checkSession(close.sessionId()));
       // ProduceFilter has checked the topics.
       case PRODUCE -> checkBody(ProduceBatch::decode, this::checkProduce);
+      case GET_STANDBY_END -> () -> principal.checkAnyPermission(CONSUME);
       case GRANT_CHECK_CREDITS ->
           checkName(
               PRODUCER_GROUP, source -> GrantCheckCreditsRequest.decode(source).producerGroup());

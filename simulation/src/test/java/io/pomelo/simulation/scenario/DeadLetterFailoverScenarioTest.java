@@ -19,6 +19,8 @@ class DeadLetterFailoverScenarioTest {
   private final ScriptedTopic topic = new ScriptedTopic(scenario, NAME, 1);
   private final ScriptedTopic deadLetters =
       new ScriptedTopic(scenario, TopicNames.getDeadLetterTopic(NAME), 2);
+  private final ScriptedClient consumerClient = new ScriptedClient(scenario);
+  private final List<String> failedBodies = new ArrayList<>();
 
   @Test
   void deadLetterThatTheStandbyHasSurvivesAFailover() {
@@ -33,7 +35,58 @@ class DeadLetterFailoverScenarioTest {
     assertMessageSurvives(/* isCopyShipped= */ false);
   }
 
+  @Test
+  void failoverDuringAShortLagOfTheCopysStandbyKeepsTheMessage() {
+    sendMessage(/* isCopyShipped= */ false);
+    startFailingConsumer();
+    scenario.runForMs(1500);
+    regions.getPrimary().forEach(Scenario::stopNode);
+    consumerClient.machine.crashProcess();
+
+    assertThat(failedBodies).containsExactly("order");
+    regions.startFailover();
+    regions.awaitPrimary();
+    // No consumer can join until the lease of the crashed one has ended.
+    scenario.runForMs(30_000);
+    assertMessageIsDelivered();
+  }
+
+  @Test
+  void absentStandbyDoesNotStopAFailingKey() {
+    topic.sendBodies(ScriptedTopic.listBodies(0, 20));
+    regions.awaitStandby();
+    SecondRegion.blockLinks(regions.getPrimary(), regions.getStandby());
+    startFailingConsumer();
+
+    scenario.runForMs(5000);
+
+    assertThat(failedBodies).isEqualTo(ScriptedTopic.listBodies(0, 20));
+  }
+
+  @Test
+  void currentStandbyConfirmsCopiesBeforeTheTimeout() {
+    topic.sendBodies(ScriptedTopic.listBodies(0, 5));
+    startFailingConsumer();
+
+    scenario.runForMs(1900);
+
+    assertThat(failedBodies).isEqualTo(ScriptedTopic.listBodies(0, 5));
+  }
+
+  /** The consumer's close outlasts its wait for the standby. */
   private void assertMessageSurvives(boolean isCopyShipped) {
+    sendMessage(isCopyShipped);
+    Consumer failingConsumer = startFailingConsumer();
+    scenario.runForMs(1500);
+    scenario.awaitResult(failingConsumer.closeAsync());
+
+    regions.getPrimary().forEach(Scenario::stopNode);
+    regions.startFailover();
+    regions.awaitPrimary();
+    assertMessageIsDelivered();
+  }
+
+  private void sendMessage(boolean isCopyShipped) {
     int copyGroupId = 1 - topic.metadata.queueRanges().getFirst().groupId();
     topic.sendBodies(deadLetters.listKeys().get(copyGroupId), List.of("order"));
     regions.awaitStandby();
@@ -42,24 +95,19 @@ class DeadLetterFailoverScenarioTest {
           SecondRegion.selectGroup(regions.getPrimary(), copyGroupId),
           SecondRegion.selectGroup(regions.getStandby(), copyGroupId));
     }
-    Consumer failingConsumer =
-        scenario.awaitResult(
-            new ScriptedClient(scenario)
-                .client
-                .newConsumer(NAME)
-                .topics(NAME)
-                .deadLetterAfter(1)
-                .startAsync(
-                    _ -> {
-                      throw new IOException("injected handler failure");
-                    }));
-    scenario.runForMs(1500);
-    scenario.awaitResult(failingConsumer.closeAsync());
+  }
 
-    regions.getPrimary().forEach(Scenario::stopNode);
-    regions.startFailover();
-    regions.awaitPrimary();
+  private Consumer startFailingConsumer() {
+    return scenario.awaitResult(
+        consumerClient.client.newConsumer(NAME).topics(NAME).deadLetterAfter(1)
+            .startAsync(
+                message -> {
+                  failedBodies.add(message.getBodyAsString());
+                  throw new IOException("injected handler failure");
+                }));
+  }
 
+  private void assertMessageIsDelivered() {
     List<String> bodies = new ArrayList<>();
     for (ScriptedTopic source : List.of(topic, deadLetters)) {
       scenario.awaitResult(

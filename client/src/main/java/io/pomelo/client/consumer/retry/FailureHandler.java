@@ -1,5 +1,6 @@
 package io.pomelo.client.consumer.retry;
 
+import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ProducerOptions;
@@ -105,6 +106,7 @@ public final class FailureHandler {
         topicReady
             .thenCompose(
                 ready -> getProducer().sendAsync(createCopy(message, failure, isDeadLetter)))
+.thenCompose(stored -> cluster.getStandbyConfirmer().awaitRecord(((StoredMessage) stored).id()))
             .whenCompleteAsync(
                 (result, sendFailure) -> {
                   if (sendFailure != null && nextForwardingLogLine.hasPassed()) {
