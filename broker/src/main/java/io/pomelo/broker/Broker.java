@@ -22,6 +22,7 @@ import io.pomelo.broker.inspection.InspectionService;
 import io.pomelo.broker.inspection.KeyIndexService;
 import io.pomelo.broker.inspection.KeyUsageTracker;
 import io.pomelo.broker.inspection.LoadService;
+import io.pomelo.broker.inspection.TimeSkewTracker;
 import io.pomelo.broker.memory.MemoryBudgets;
 import io.pomelo.broker.migration.SealMigration;
 import io.pomelo.broker.move.ImportThrottle;
@@ -226,6 +227,8 @@ public final class Broker implements StateMachine, RequestHandler {
     participants.put("ancestries", new AncestryMover(queues));
     participants.put("attempts", attempts.getMoves());
     participants.put("key-usage", keyUsage);
+    TimeSkewTracker timeSkews = new TimeSkewTracker(context, checkpoint, queues);
+    participants.put("time-skew", timeSkews);
     moves =
         new MoveService(
             context,
@@ -272,12 +275,15 @@ public final class Broker implements StateMachine, RequestHandler {
                 diskUsage,
                 quotas,
                 backlog,
-                keyUsage),
+                keyUsage,
+                timeSkews),
             keyUsage,
+            timeSkews,
             keyIndex,
             new LoadService(context, queues, diskUsage, historyMeter),
             consumers,
-            new InspectionService(context, queues, timers, transactions, consumers, ownership),
+            new InspectionService(
+                context, queues, timers, transactions, consumers, ownership, timeSkews),
             subscriptionMover,
             migration,
             history,

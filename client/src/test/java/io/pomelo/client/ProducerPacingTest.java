@@ -131,7 +131,9 @@ class ProducerPacingTest {
         (request, body, handler) -> {
           PacedProduceResponse response =
               new PacedProduceResponse(
-                  (ProduceResponse) handler.get(), Duration.ofMillis(commitIntervalMs).toNanos(), /* hasStandby= */ false);
+                  (ProduceResponse) handler.get(),
+                  Duration.ofMillis(commitIntervalMs).toNanos(),
+                  /* hasStandby= */ false);
           cluster.runtime.schedule(
               Duration.ofMillis(roundTripMs), () -> request.sendResponse(response));
         });

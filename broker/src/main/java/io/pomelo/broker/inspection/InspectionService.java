@@ -56,6 +56,7 @@ public final class InspectionService implements BrokerComponent {
   private final TimerService timers;
   private final TransactionService transactions;
   private final ConsumerService consumers;
+  private final TimeSkewTracker timeSkews;
   private final LogTimeSearch timeSearch;
   private final SearchLayoutCheck layoutCheck;
   private final Deque<PendingCount> pendingCounts = new ArrayDeque<>();
@@ -67,7 +68,9 @@ public final class InspectionService implements BrokerComponent {
       TimerService timers,
       TransactionService transactions,
       ConsumerService consumers,
-      ShardOwnership ownership) {
+      ShardOwnership ownership,
+      TimeSkewTracker timeSkews) {
+    this.timeSkews = timeSkews;
     this.context = context;
     this.queues = queues;
     this.timers = timers;
@@ -146,7 +149,9 @@ public final class InspectionService implements BrokerComponent {
     switch (find.source()) {
       case TRANSACTIONS -> searchTransactions(find, page);
       case TIMERS -> searchTimers(find, page);
-      case QUEUE -> new QueueSearch(queues, find, page).start(timeSearch, context.recordReader());
+      case QUEUE ->
+          new QueueSearch(queues, find, timeSkews.getSkew(find), page)
+              .start(timeSearch, context.recordReader());
     }
   }
 

@@ -50,6 +50,11 @@ final class QueueSearch {
   private final ResultPage page;
   private final long endOffset;
 
+  // By the group's clock: no match became visible before the first time, or was stored from the
+  // second, which may be Long.MAX_VALUE.
+  private final long earliestVisibleMs;
+  private final long storedEndMs;
+
   // Visible positions. Below the second, a message can still be earlier than the time range.
   private long visibleStart;
   private final long uncertainEnd;
@@ -70,7 +75,7 @@ final class QueueSearch {
 
   private int scannedEntryCount;
 
-  QueueSearch(QueueTable queues, FindMessagesRequest find, ResultPage page) {
+  QueueSearch(QueueTable queues, FindMessagesRequest find, TimeSkew skew, ResultPage page) {
     this.queues = queues;
     this.find = find;
     this.page = page;
@@ -78,14 +83,14 @@ final class QueueSearch {
     PrefixScale prefix = queues.getIndexStore().getLayout(find.queueId()).prefix();
     prefixEndOffset = prefix == null || endOffset == 0 ? 0 : prefix.endOffset();
     MessageFilter filter = find.filter();
+    earliestVisibleMs = Math.max(0, filter.fromMs() - skew.maxAheadMs()) - MAX_TIMESTAMP_LAG_MS;
+    long maxBehindMs = Math.max(MAX_SEND_MS, skew.maxBehindMs());
+    storedEndMs = Math.min(filter.toMs(), Long.MAX_VALUE - maxBehindMs) + maxBehindMs;
     VisibilityTimeline timeline = queues.getTimeline();
     if (filter.position() == MessageFilter.ANY) {
-      visibleStart = timeline.findPositionByTime(filter.fromMs() - MAX_TIMESTAMP_LAG_MS);
+      visibleStart = timeline.findPositionByTime(earliestVisibleMs);
       uncertainEnd = filter.fromMs() == 0 ? 0 : timeline.findPositionAfterTime(filter.fromMs());
-      recordEnd =
-          filter.toMs() > Long.MAX_VALUE - MAX_SEND_MS
-              ? Long.MAX_VALUE
-              : timeline.findPositionAfterTime(filter.toMs() + MAX_SEND_MS);
+      recordEnd = timeline.findPositionAfterTime(storedEndMs);
     } else {
       // A plain message becomes visible at the start of the command that contains its record.
       visibleStart = filter.position() - Limits.MAX_COMMAND_BYTES;
@@ -116,13 +121,13 @@ final class QueueSearch {
   private void searchPrefixTimes(Runnable next) {
     MessageFilter filter = find.filter();
     findPrefixOffset(
-        filter.fromMs() - MAX_TIMESTAMP_LAG_MS,
+        earliestVisibleMs,
         startOffset ->
             findPrefixOffset(
                 filter.fromMs(),
                 certainOffset ->
                     findPrefixOffset(
-                        Math.min(filter.toMs(), Long.MAX_VALUE - MAX_SEND_MS) + MAX_SEND_MS,
+                        storedEndMs,
                         lateOffset -> {
                           prefixStartOffset = startOffset;
                           prefixCertainOffset = certainOffset;

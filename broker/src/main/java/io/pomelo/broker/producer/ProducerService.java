@@ -1,6 +1,5 @@
 package io.pomelo.broker.producer;
 
-import io.pomelo.protocol.region.RegionPlan;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.admission.AdmissionScheduler;
 import io.pomelo.broker.admission.FairQueue;
@@ -10,6 +9,7 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.inspection.KeyUsageTracker;
+import io.pomelo.broker.inspection.TimeSkewTracker;
 import io.pomelo.broker.producer.attempt.AttemptHistory;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.space.BacklogQuotas;
@@ -30,6 +30,7 @@ import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.region.RegionPlan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +102,8 @@ public final class ProducerService implements BrokerComponent {
       DiskUsage diskUsage,
       BacklogQuotas quotas,
       ReplicaBacklog backlog,
-      KeyUsageTracker keyUsage) {
+      KeyUsageTracker keyUsage,
+      TimeSkewTracker timeSkews) {
     this.context = context;
     this.sessions = sessions;
     this.queues = queues;
@@ -121,7 +123,8 @@ public final class ProducerService implements BrokerComponent {
             timers,
             transactions,
             quotas,
-            keyUsage);
+            keyUsage,
+            timeSkews);
     context
         .dispatcher()
         .registerRequestHandler(FrameType.PRODUCE, Function.identity(), this::handleProduce);
@@ -143,8 +146,12 @@ public final class ProducerService implements BrokerComponent {
                     new ClockReading(
                         new LeaderTime(clockId, context.clock().getMonotonicNanos()),
                         context.log().getFormatVersion())));
-    context.dispatcher().registerLeaderHandler(FrameType.GET_STANDBY_END, Function.identity(),
-        (request, _) -> request.sendResponse(target -> target.writeLong(getStandbyEndId())));
+    context
+        .dispatcher()
+        .registerLeaderHandler(
+            FrameType.GET_STANDBY_END,
+            Function.identity(),
+            (request, _) -> request.sendResponse(target -> target.writeLong(getStandbyEndId())));
 
     context
         .dispatcher()
@@ -351,7 +358,8 @@ public final class ProducerService implements BrokerComponent {
       session.endBatch(response);
       sessions.addRejectionCount(session.getRejectionCount() - previousRejectionCount);
       if (wasAdmittedHere) {
-        command.sendResponse(new PacedProduceResponse(response, computeBatchIntervalNanos(), hasStandby()));
+        command.sendResponse(
+            new PacedProduceResponse(response, computeBatchIntervalNanos(), hasStandby()));
         metrics.recordResponse(arrivalNanos, batch.recordCount(), body.readableBytes(), response);
       }
     } else {
@@ -370,10 +378,14 @@ public final class ProducerService implements BrokerComponent {
     return context.log().getStandbyPosition() != Long.MAX_VALUE;
   }
 
-  /** Returns the record id at which the standby's log ends, or Long.MAX_VALUE if none is current. */
+  /**
+   * Returns the record id at which the standby's log ends, or Long.MAX_VALUE if none is current.
+   */
   private long getStandbyEndId() {
     return hasStandby() && context.log().getStandbyLagMs() <= RegionPlan.MAX_SWITCHOVER_LAG_MS
-        ? context.recordIds().toId(Math.min(context.log().getStandbyPosition(), context.log().getAppliedPosition()))
+        ? context
+            .recordIds()
+            .toId(Math.min(context.log().getStandbyPosition(), context.log().getAppliedPosition()))
         : Long.MAX_VALUE;
   }
 

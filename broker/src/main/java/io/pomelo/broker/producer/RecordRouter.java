@@ -3,6 +3,7 @@ package io.pomelo.broker.producer;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.inspection.KeyUsageTracker;
+import io.pomelo.broker.inspection.TimeSkewTracker;
 import io.pomelo.broker.producer.attempt.AttemptHistory;
 import io.pomelo.broker.queue.OrderKey;
 import io.pomelo.broker.queue.QueueTable;
@@ -118,6 +119,7 @@ final class RecordRouter {
   private final TransactionService transactions;
   private final BacklogQuotas quotas;
   private final KeyUsageTracker keyUsage;
+  private final TimeSkewTracker timeSkews;
 
   private final RecordPrefetcher prefetcher;
 
@@ -136,7 +138,9 @@ final class RecordRouter {
       TimerService timers,
       TransactionService transactions,
       BacklogQuotas quotas,
-      KeyUsageTracker keyUsage) {
+      KeyUsageTracker keyUsage,
+      TimeSkewTracker timeSkews) {
+    this.timeSkews = timeSkews;
     this.keyUsage = keyUsage;
     this.recordIds = recordIds;
     this.layoutGuard = layoutGuard;
@@ -207,6 +211,11 @@ final class RecordRouter {
         history.addStoredAttempt(attempt, records, start, recordPosition, timestampMs);
         if (isTransactional || header.hasProperties()) {
           keyUsage.recordMessages(records, start, end);
+        }
+        if (isTransactional
+            || TimeSkewTracker.isSkewed(
+                header.getCreatedAtMs(), header.getDeliverAtMs(), timestampMs)) {
+          timeSkews.recordMessages(records, start, end, recordPosition, timestampMs);
         }
       } else {
         if (!refusal.errorCode().concernsOnlyItsAttempt()) {

@@ -403,8 +403,8 @@ final class ProducerSession {
   private void handleResponse(SequencedBatch entry, PacedProduceResponse response) {
     entry.response = response.outcome();
     if (response.hasStandby()) {
- cluster.getStandbyConfirmer().recordStandby(groupId);
-}
+      cluster.getStandbyConfirmer().recordStandby(groupId);
+    }
     batchPacer.recordResponse(
         countWindowSends(), entry.transmittedAtNanos, response.commitIntervalNanos());
     leader.setBatchExpected(batchPacer.isBatching() && requestsInFlight > 0);

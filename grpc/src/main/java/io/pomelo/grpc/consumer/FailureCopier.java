@@ -1,11 +1,11 @@
 package io.pomelo.grpc.consumer;
 
-import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.consumer.origin.MessageOrigin;
 import io.pomelo.client.consumer.origin.RocketMqCopies;
+import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.message.DeliveryOrigin;
 import io.pomelo.connector.message.MessageProperties;
@@ -105,7 +105,12 @@ final class FailureCopier {
                         _ ->
                             offer.copyMessage(
                                 received -> producer.sendAsync(copyFactory.apply(received)))))
-        .thenCompose(stored -> gateway.getCluster().getStandbyConfirmer().awaitRecord(((StoredMessage) stored).id()))
+        .thenCompose(
+            stored ->
+                gateway
+                    .getCluster()
+                    .getStandbyConfirmer()
+                    .awaitRecord(((StoredMessage) stored).id()))
         .whenComplete(
             (_, failure) -> {
               if (failure != null && gateway.getMonotonicNanos() - nextLogNanos >= 0) {

@@ -8,15 +8,18 @@ import io.pomelo.protocol.Wire;
  * The response to PRODUCE: the replicated outcome of the batch, and the leader's current pacing.
  *
  * @param commitIntervalNanos the minimum time between the leader's commits, or a longer one if the
- *     leader has many producers. It is 0 if the leader neither paces them nor
- *     lacks CPU time. Release 0.1.0 neither sends nor reads it.
- * @param hasStandby whether the group has a standby region. Release 0.4.0 neither sends nor reads it.
+ *     leader has many producers. It is 0 if the leader neither paces them nor lacks CPU time.
+ *     Release 0.1.0 neither sends nor reads it.
+ * @param hasStandby whether the group has a standby region. Release 0.4.0 neither sends nor reads
+ *     it.
  */
-public record PacedProduceResponse(ProduceResponse outcome, long commitIntervalNanos, boolean hasStandby)
-    implements Encodable {
+public record PacedProduceResponse(
+    ProduceResponse outcome, long commitIntervalNanos, boolean hasStandby) implements Encodable {
   public static PacedProduceResponse decode(ByteBuf source) {
     return new PacedProduceResponse(
-        ProduceResponse.decode(source), source.isReadable() ? Wire.readVarLong(source) : 0, source.isReadable() && source.readBoolean());
+        ProduceResponse.decode(source),
+        source.isReadable() ? Wire.readVarLong(source) : 0,
+        source.isReadable() && source.readBoolean());
   }
 
   @Override
@@ -26,7 +29,7 @@ public record PacedProduceResponse(ProduceResponse outcome, long commitIntervalN
       Wire.writeVarLong(target, commitIntervalNanos);
     }
     if (hasStandby) {
- target.writeBoolean(true);
-}
+      target.writeBoolean(true);
+    }
   }
 }

@@ -68,7 +68,7 @@ public final class MessageRecord {
   private static final int KEY_LENGTH_OFFSET = 14;
   static final int KEY_HASH_OFFSET = 16;
   static final int DELIVER_AT_OFFSET = 24;
-  private static final int CREATED_AT_OFFSET = 32;
+  static final int CREATED_AT_OFFSET = 32;
   static final int TAG_HASH_OFFSET = 40;
   static final int PROPERTIES_LENGTH_OFFSET = 44;
 

@@ -13,6 +13,7 @@ public final class RecordHeader {
   private int queueId;
   private int flags;
   private long keyHash;
+  private long createdAtMs;
   private long deliverAtMs;
   private int tagHash;
   private boolean hasProperties;
@@ -33,6 +34,7 @@ public final class RecordHeader {
     queueId = readQueueId(records, index);
     flags = records.get(index + MessageRecord.FLAGS_OFFSET);
     keyHash = records.getLong(index + MessageRecord.KEY_HASH_OFFSET);
+    createdAtMs = records.getLong(index + MessageRecord.CREATED_AT_OFFSET);
     deliverAtMs = records.getLong(index + MessageRecord.DELIVER_AT_OFFSET);
     tagHash = records.getInt(index + MessageRecord.TAG_HASH_OFFSET);
     hasProperties = records.getInt(index + MessageRecord.PROPERTIES_LENGTH_OFFSET) != 0;
@@ -56,6 +58,10 @@ public final class RecordHeader {
 
   public long getKeyHash() {
     return keyHash;
+  }
+
+  public long getCreatedAtMs() {
+    return createdAtMs;
   }
 
   public long getDeliverAtMs() {

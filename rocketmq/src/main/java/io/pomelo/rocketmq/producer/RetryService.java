@@ -1,11 +1,11 @@
 package io.pomelo.rocketmq.producer;
 
-import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.client.Message;
 import io.pomelo.client.SendResult;
 import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.client.producer.BatchingProducer;
 import io.pomelo.client.producer.SendDeadline;
+import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.connector.cluster.Gateway;
 import io.pomelo.connector.cluster.LocatedMessage;
 import io.pomelo.connector.cluster.MessageReader;

@@ -121,7 +121,11 @@ public final class SendService {
               .anyMatch(member -> !member.getConsumer(group).isPushConsumer());
       return retries
           .storeResentMessage(send, isPullConsumer, deadline)
-          .thenCompose(stored -> { windowRelease.run(); return retries.awaitStandby(stored).thenApply(_ -> stored); })
+          .thenCompose(
+              stored -> {
+                windowRelease.run();
+                return retries.awaitStandby(stored).thenApply(_ -> stored);
+              })
           .thenCompose(
               stored ->
                   createResponse(

@@ -99,7 +99,11 @@ class DeadLetterFailoverScenarioTest {
 
   private Consumer startFailingConsumer() {
     return scenario.awaitResult(
-        consumerClient.client.newConsumer(NAME).topics(NAME).deadLetterAfter(1)
+        consumerClient
+            .client
+            .newConsumer(NAME)
+            .topics(NAME)
+            .deadLetterAfter(1)
             .startAsync(
                 message -> {
                   failedBodies.add(message.getBodyAsString());

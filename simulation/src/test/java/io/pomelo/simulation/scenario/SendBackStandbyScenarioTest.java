@@ -28,16 +28,20 @@ class SendBackStandbyScenarioTest {
     client.sendHeartbeat("client", "CLUSTERING", List.of(subscriber));
     Response pull = client.pullMessages(subscriber, 0, 0, 1);
     long offset = pull.body().getLong(pull.body().readerIndex() + PHYSICAL_OFFSET_INDEX);
-    Map<String, String> fields = Map.of("group", subscriber.group(), "offset", Long.toString(offset));
-    assertThat(client.sendRequest(RequestCode.CONSUMER_SEND_MSG_BACK, fields).code()).isEqualTo(ResponseCode.SUCCESS);
+    Map<String, String> fields =
+        Map.of("group", subscriber.group(), "offset", Long.toString(offset));
+    assertThat(client.sendRequest(RequestCode.CONSUMER_SEND_MSG_BACK, fields).code())
+        .isEqualTo(ResponseCode.SUCCESS);
     SecondRegion.blockLinks(regions.getPrimary(), regions.getStandby());
 
-    CompletableFuture<Response> sendBack = client.startRequest(RequestCode.CONSUMER_SEND_MSG_BACK, fields, "");
+    CompletableFuture<Response> sendBack =
+        client.startRequest(RequestCode.CONSUMER_SEND_MSG_BACK, fields, "");
     topic.sendMessages(1);
     scenario.runForMs(1000);
     assertThat(sendBack).as("the send-back while the standby lacks its copy").isNotDone();
 
     scenario.runForMs(1500);
-    assertThat(sendBack).isCompletedWithValueMatching(response -> response.code() == ResponseCode.SUCCESS);
+    assertThat(sendBack)
+        .isCompletedWithValueMatching(response -> response.code() == ResponseCode.SUCCESS);
   }
 }

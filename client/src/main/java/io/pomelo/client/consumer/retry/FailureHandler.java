@@ -1,6 +1,5 @@
 package io.pomelo.client.consumer.retry;
 
-import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ProducerOptions;
@@ -15,6 +14,7 @@ import io.pomelo.client.consumer.origin.OriginTopic;
 import io.pomelo.client.consumer.origin.UnsubscribedTopicException;
 import io.pomelo.client.consumer.queue.BufferedMessage;
 import io.pomelo.client.producer.BatchingProducer;
+import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.protocol.TopicNames;
 import java.time.Duration;
 import java.util.Collections;
@@ -106,7 +106,8 @@ public final class FailureHandler {
         topicReady
             .thenCompose(
                 ready -> getProducer().sendAsync(createCopy(message, failure, isDeadLetter)))
-.thenCompose(stored -> cluster.getStandbyConfirmer().awaitRecord(((StoredMessage) stored).id()))
+            .thenCompose(
+                stored -> cluster.getStandbyConfirmer().awaitRecord(((StoredMessage) stored).id()))
             .whenCompleteAsync(
                 (result, sendFailure) -> {
                   if (sendFailure != null && nextForwardingLogLine.hasPassed()) {
