@@ -34,7 +34,7 @@ Independent models reported these, most by reading. A test reproduced each fixed
 | A standby's outage leaves a move undecided | [Fixed](bugs/standby-outage-leaves-move-undecided.md) |
 | A rebuild after a move can lose its index files | [Fixed](bugs/snapshot-loses-imported-index.md) |
 | A transaction with a message in a deleted topic delays a move | [Fixed](bugs/deleted-topic-blocks-move.md) |
-| Resets and redeliveries failed during moves, four times | Not tried |
+| Resets and redeliveries failed during moves, four times | [Fixed for resets](bugs/reset-plan-fails-during-move.md) |
 | A split drops acknowledged ranges beyond their memory share | Not tried |
 | Activating a shard, and releasing history, take a step that grows with the queue count | Not tried |
 | A moved timer's cancellation reads its whole bucket; timers were 7.3 s late in a burst during a handover | Not tried |
