@@ -612,13 +612,14 @@ Each test failed once in the suite, at e465c78f or 92c36efd.
 
 ## Changes for 0.5.0
 
-These are the present verdicts on the changes since 416b3305, and on those of the previous section. Models that wrote none of them
+These are the present verdicts on the changes from 416b3305 to 28dcb052, and on those of the previous section. Models that wrote none of them
 read each hunk that removes a line from a test, the simulator or a benchmark script. A changed file that is not named here or under
 [the reading up to 6edbe34a](#second-reading-of-the-changes-since-416b3305) is as strict or stricter: it follows a signature, shares a set-up, gains assertions or loses an `@ExpectedFailure`.
 
 | Test | Verdict |
 |---|---|
 | `SealConversionLoadTest`'s first wait, `ArchivedTopicTest`'s wait for the lag, the repeated lock requests of `OffsetSequenceTest` and `RequestSequenceTest` | **Weaker, and not restored.** Each former form failed by chance |
+| Simulator: P4 behind an archived backlog (seed 400035) | **Weaker.** After an outage, lateness stays excused while any consumer group's watermark in any queue is archived: for all groups and queues, and without a time limit. Meanwhile only the firing has the bound of 5 s. Excuse only that group's queue, and require that its watermark advances |
 | Simulator: `BrokerAudit` | Weaker by one case: it accepts a `LogRangeException` from a node that has stopped since the read began |
 | `PartialSubscriptionScenarioTest`: a missed deletion | Narrower. It stops three nodes instead of two; the former fault has its own test, for [a bug](bugs/partial-deletion-keeps-old-progress.md) |
 | `PendingOperationTest` | Narrower: one queue in one group replaces four in two, because the former sequence is now refused |
@@ -633,6 +634,7 @@ read each hunk that removes a line from a test, the simulator or a benchmark scr
 | `ProducerPacingTest`, `OrderFlowTest`, `RepairFixture` | Narrower, with the intended behavior. The last no longer copies full segments |
 | `ArchivedTopicTest`, `MonitoringTest`, `ClientCommandsTest`, `AuthorizationTest`, `PositionRun` | They lose the checks of the removed pause and statistics, and the first has no connected members |
 | `bin/test`, `GrowthLoadTest` | The same tests run, but those tagged `latency` or `idle-machine` meet less load |
+| Simulator: `Targets` | Stricter: a flipped bit excuses late timers only until it is repaired |
 | `QuotaPolicyTest` | As strict: both sides of the limit for pending timers, which rose from 53% to 67% |
 | `ReleasedDataTest` | As strict, except that it strips whitespace from bodies. Its new fixture of 0.4.0 was not inspected |
 | `RemovedBrokerSearchScenarioTest` | Stricter. It sends its requests together on one connection, as a client does, and compares a key of each broker. With 19b043d4 reverted, two of three cases fail, both for duplicates, so none was seen to fail for an omission. The third guards against the fix's own risk |
