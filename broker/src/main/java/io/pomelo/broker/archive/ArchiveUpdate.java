@@ -16,7 +16,8 @@ import java.util.Map;
  * @param isRemoval whether {@code manifest} lacks a file of the previous one
  * @param endPosition see {@link ArchivedRows#getEndPosition}
  * @param ranges those that have changed
- * @param totalBytesByTopicId the size of all records that have ever been uploaded, without origins
+ * @param totalBytesByTopicId the size of all records that have ever been uploaded, except imported
+ *     ones
  */
 record ArchiveUpdate(
     Manifest manifest,

@@ -7,7 +7,6 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
-import io.pomelo.protocol.record.RecordOrigin;
 import io.pomelo.storage.archive.FileEncoder;
 import io.pomelo.storage.archive.Manifest;
 import io.pomelo.storage.archive.SegmentEncoder;
@@ -251,15 +250,15 @@ final class SegmentUpload {
       countQueueBytes();
     }
 
-    /** Counts the next record of {@code content}, as it was sent. */
+    /** Counts the next record of {@code content}, unless it is a copy that a move has made. */
     private void countRecord(int record, ByteBuf content) {
       if (queueIds[record] != queueId) {
         countQueueBytes();
         queueId = queueIds[record];
       }
-      boolean hasOrigin =
-          MessageRecord.hasFlag(content, content.readerIndex(), MessageRecord.FLAG_IMPORTED);
-      queueBytes += sizes[record] - (hasOrigin ? RecordOrigin.PROPERTY_SIZE : 0);
+      if (!MessageRecord.hasFlag(content, content.readerIndex(), MessageRecord.FLAG_IMPORTED)) {
+        queueBytes += sizes[record];
+      }
     }
 
     private void countQueueBytes() {

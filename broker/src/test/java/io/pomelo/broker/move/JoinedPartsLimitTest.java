@@ -125,6 +125,34 @@ class JoinedPartsLimitTest {
 
   @Test
   void archivedPartsAreRetainedUntilNewMessagesExceedTheLimit() {
+    divideArchivedTopic();
+    sendToBothParts(320);
+
+    cluster.moveShard(movedShardId, 0);
+    sendToBothParts(40);
+    assertMessageCounts(360, 360);
+
+    sendToBothParts(400);
+    cluster.runForMs(11_000);
+    assertThat(cluster.readBodies().size()).isBetween(400, 600);
+  }
+
+  @Test
+  void archivedPartIsRetainedWhenAnotherHasEnteredAndLeftItsGroup() {
+    divideArchivedTopic();
+    sendToBothParts(100);
+    cluster.moveShard(movedShardId, 0);
+    // These exceed the local quarter of the budget, so the moved part is uploaded.
+    sendMessages(residentKey, 290);
+    assertMessageCounts(390, 100);
+
+    cluster.moveShard(movedShardId, 2);
+    sendMessages(residentKey, 1);
+
+    assertMessageCounts(391, 100);
+  }
+
+  private void divideArchivedTopic() {
     cluster.close();
     cluster =
         new MoveCluster(
@@ -137,15 +165,6 @@ class JoinedPartsLimitTest {
         TopicConfig.DEFAULT
             .withBacklogQuota(0, BacklogPolicy.DROP)
             .withRetentionBytes(4L * LIMIT_BYTES));
-    sendToBothParts(320);
-
-    cluster.moveShard(movedShardId, 0);
-    sendToBothParts(40);
-    assertMessageCounts(360, 360);
-
-    sendToBothParts(400);
-    cluster.runForMs(11_000);
-    assertThat(cluster.readBodies().size()).isBetween(400, 600);
   }
 
   private void divideTopic(TopicConfig config) {

@@ -87,7 +87,7 @@ class MoveSizeLimitTest {
   }
 
   @Test
-  void archiveCountsMovedRecordsAsTheyWereSent() {
+  void archiveCountsNoMovedRecord() {
     replaceCluster(/* diskBudgetBytes= */ 32 << 20, new MemoryObjectStore());
     sendMessages(3 * MESSAGE_COUNT, MessageRecord.NOT_DELAYED);
 
@@ -96,10 +96,9 @@ class MoveSizeLimitTest {
 
     // The size limit adds these bytes to those on the disk.
     Broker target = cluster.getBroker(1);
-    long archivedBytes =
-        target.getArchive().getTotalBytesByTopicId().get(cluster.getTopic().topicId());
-    assertThat(archivedBytes).isPositive();
-    assertThat(archivedBytes % RECORD_BYTES).isZero();
+    // The topic has an entry once one of its records is uploaded.
+    assertThat(target.getArchive().getTotalBytesByTopicId())
+        .containsEntry(cluster.getTopic().topicId(), 0L);
   }
 
   @Test

@@ -74,8 +74,20 @@ final class MovedMessageLimits {
   }
 
   boolean hasMovedMessages(MessageSizes messages) {
-    return messages.parts().stream()
-        .anyMatch(part -> getLayout(part.queueId()).mayHaveInPrefix(part.firstVisiblePosition()));
+    return messages.parts().stream().anyMatch(this::isMoved);
+  }
+
+  /** Omits the queues with moved messages, whose size must not expire those that stay here. */
+  long countUnmovedBytes(MessageSizes messages) {
+    return messages.recordBytes()
+        - messages.parts().stream()
+            .filter(this::isMoved)
+            .mapToLong(MessageSizes.QueuePart::byteCount)
+            .sum();
+  }
+
+  private boolean isMoved(MessageSizes.QueuePart part) {
+    return getLayout(part.queueId()).mayHaveInPrefix(part.firstVisiblePosition());
   }
 
   /** Notes up to where the topic's records may be imported, if that has changed. */

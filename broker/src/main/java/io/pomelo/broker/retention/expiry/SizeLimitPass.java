@@ -94,7 +94,7 @@ final class SizeLimitPass {
     movedLimits.recordImportEnd(topic);
     long excessBytes =
         uploadedBytesByTopicId.getOrDefault(topic.topicId(), 0L)
-            + sizes.retained().recordBytes()
+            + movedLimits.countUnmovedBytes(sizes.retained())
             - topic.config().retentionBytes();
     if (excessBytes > 0) {
       archive.requestSizeCutoff(topic, excessBytes);
