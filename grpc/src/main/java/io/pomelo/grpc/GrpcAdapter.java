@@ -45,7 +45,7 @@ public final class GrpcAdapter implements AutoCloseable {
             gateway.getClock(),
             () ->
                 gateway.isGroupTimeKnown()
-                    ? OptionalLong.of(gateway.getWallTimeMs())
+                    ? OptionalLong.of(gateway.getEarliestTimeMs())
                     : OptionalLong.empty(),
             pauses,
             options.bufferBytes());

@@ -187,6 +187,11 @@ public final class Gateway {
     return clock.getWallTimeMs();
   }
 
+  /** Returns a time for expiries, which one fast clock does not advance even beside one other. */
+  public long getEarliestTimeMs() {
+    return clock.getEarliestTimeMs();
+  }
+
   public boolean isGroupTimeKnown() {
     return clockPoller.hasMajority();
   }

@@ -86,6 +86,12 @@ final class MedianWallClock implements Clock {
     return lastTimeMs;
   }
 
+  /** Returns the median, or the earlier of two clocks, so that nothing expires early. */
+  long getEarliestTimeMs() {
+    long[] timesMs = listSortedTimesMs();
+    return timesMs[(timesMs.length - 1) / 2];
+  }
+
   private long estimateMedianMs() {
     long localMs = clock.getWallTimeMs();
     long monotonicMs = clock.getMonotonicMs();

@@ -24,6 +24,17 @@ class MedianWallClockTest {
     assertThat(clock.getWallTimeMs() - correctMs).isBetween(1000L, 1020L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 3600000", "3600000, 0"})
+  void fastClockOfTwoDoesNotAffectTheEarliestTime(long localErrorMs, long peerErrorMs) {
+    ManualClock local = new ManualClock();
+    MedianWallClock clock = new MedianWallClock(local);
+    long correctMs = local.getWallTimeMs() - localErrorMs;
+    clock.recordReading(1, correctMs + peerErrorMs, local.getMonotonicMs());
+
+    assertThat(clock.getEarliestTimeMs() - correctMs).isBetween(0L, 1L);
+  }
+
   @Test
   void slowProbeDoesNotAdvanceTheTime() {
     ManualClock local = new ManualClock();
