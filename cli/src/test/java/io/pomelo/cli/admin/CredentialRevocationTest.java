@@ -109,7 +109,7 @@ class CredentialRevocationTest {
     assertWithdrawalIsEnforced(credentials, startFencedRegion());
     assertRefusal(listEndpoints(List.of(first.getConfigs().getLast())), credentials);
 
-    runStandby("rejoin", "--force").parseJson();
+    rejoinStandby();
     assertRefusedAfterRejoin(credentials);
   }
 
@@ -131,7 +131,7 @@ class CredentialRevocationTest {
       assertThat(listAccepting(listFencedEndpoints(), name)).as(name).isEmpty();
     }
 
-    runStandby("rejoin", "--force").parseJson();
+    rejoinStandby();
 
     assertRefusedAfterRejoin(credentials);
     for (String name : List.of("unshipped-retired-next", "unshipped-created", "created-later")) {
@@ -354,6 +354,17 @@ class CredentialRevocationTest {
         "--directory",
         getClusterDirectory(),
         "--output=json");
+  }
+
+  private void rejoinStandby() {
+    CommandResult.runClusterCommand(
+            getClusterDirectory(),
+            "standby",
+            "rejoin",
+            "--force",
+            "--timer-handles",
+            directory.resolve("handles"))
+        .parseJson();
   }
 
   private CommandResult runStandby(String subcommand) {

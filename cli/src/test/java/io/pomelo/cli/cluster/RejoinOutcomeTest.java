@@ -17,6 +17,7 @@ import io.pomelo.client.SubscriptionTotals;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.server.admin.RegionFailover;
 import io.pomelo.server.admin.RegionRejoin;
 import io.pomelo.server.cluster.LocalCluster;
@@ -32,8 +33,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -261,6 +264,59 @@ class RejoinOutcomeTest {
           .map(MessageDetails::key)
           .containsExactlyInAnyOrder("order", "other");
     }
+  }
+
+  @Test
+  void topicStaysDeletedIfTheUnshippedLogIsIncomplete() throws Exception {
+    JsonNode result = rejoinIncompleteLogAfter(admin -> admin.deleteTopic("orders"));
+
+    assertThat(result.get("created_topics")).as("created topics").isEmpty();
+    assertThat(result.get("omissions").findValuesAsString("topic")).containsExactly("orders");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "rejoin-revives-deleted-topic", message = "subscriptions after the rejoin")
+  void subscriptionStaysDeletedIfTheUnshippedLogIsIncomplete() throws Exception {
+    rejoinIncompleteLogAfter(
+        admin -> admin.getConsumerGroups().deleteSubscription("reports", "orders"));
+
+    try (PomeloClient client = openClient(second)) {
+      assertThat(client.newAdminClient().getConsumerGroups().listSubscriptions())
+          .as("subscriptions after the rejoin")
+          .isEmpty();
+    }
+  }
+
+  private JsonNode rejoinIncompleteLogAfter(Consumer<AdminClient> change) throws Exception {
+    startPrimary(1);
+    runOnServers(first.getServers(), "topic create images --retention 1s").parseJson();
+    try (PomeloClient client = openClient(first);
+        Producer producer = client.newProducer()) {
+      client.newConsumer("reports").topics("orders").start(_ -> {}).close();
+      addAndStopStandby();
+      byte[] body = new byte[1 << 20];
+      new Random(1).nextBytes(body);
+      // That is the whole disk budget, so the start of the log must be freed.
+      for (int index = 0; index < 256; index++) {
+        await()
+            .atMost(TIMEOUT)
+            .pollDelay(Duration.ZERO)
+            .ignoreExceptions()
+            .untilAsserted(() -> producer.send(Message.builder("images").body(body).build()));
+      }
+      producer.send(createMessage("order", "paid").build());
+    }
+    failOver();
+    try (PomeloClient client = openClient(second)) {
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptions()
+          .untilAsserted(() -> change.accept(client.newAdminClient()));
+    }
+    first.restartNodes(first.listNodeIds());
+    JsonNode result = runRejoin("");
+    assertThat(result.get("unchecked_group_ids")).hasSize(1);
+    return result;
   }
 
   @Test

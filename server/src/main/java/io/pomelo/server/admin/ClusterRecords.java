@@ -5,7 +5,6 @@ import io.pomelo.client.MessageDetails;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
-import io.pomelo.protocol.inspection.GroupContents;
 import io.pomelo.protocol.inspection.RecordIdRanges;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
@@ -29,15 +28,26 @@ final class ClusterRecords {
 
   private record FencedLog(RecordIdRanges recordIds, LogFork fork, long ownershipVersion) {}
 
-  private final AdminClient admin;
+  /** Returns the cluster's message with an id, or null. */
+  interface MessageSearch {
+    @Nullable MessageDetails findMessage(MessageId id) throws IOException;
+  }
+
+  private final MessageSearch search;
   private final Map<Integer, RecordIdRanges> rangesByGroupId = new HashMap<>();
   private final Map<Integer, Long> handoverPositionsByGroupId = new HashMap<>();
   private final Map<Integer, Set<Integer>> queueIdsByGroupId = new HashMap<>();
   private final Map<Integer, FencedLog> fencedLogsByGroupId = new HashMap<>();
+  private Set<Integer> failoverGroupIds = Set.of();
+
+  /** Knows no group of the cluster. */
+  ClusterRecords(MessageSearch search) {
+    this.search = search;
+  }
 
   /** Asks the leader of each of the cluster's groups. */
   ClusterRecords(AdminClient admin, NodeConnector connector) throws IOException {
-    this.admin = admin;
+    this(id -> findMessage(admin, id));
     ClusterMetadata metadata = admin.describeCluster();
     for (GroupMetadata group : metadata.getGroups()) {
       List<HostPort> addresses =
@@ -63,9 +73,13 @@ final class ClusterRecords {
   }
 
   /** Adds a fenced group that the standby had copied up to {@code fork}. */
-  void addFencedLog(int groupId, GroupContents contents, LogFork fork) {
-    fencedLogsByGroupId.put(
-        groupId, new FencedLog(contents.recordIds(), fork, contents.ownershipVersion()));
+  void addFencedLog(int groupId, RecordIdRanges recordIds, long ownershipVersion, LogFork fork) {
+    fencedLogsByGroupId.put(groupId, new FencedLog(recordIds, fork, ownershipVersion));
+  }
+
+  /** Sets the groups of which the standby had a copy at the failover. */
+  void setFailoverGroupIds(Set<Integer> groupIds) {
+    failoverGroupIds = groupIds;
   }
 
   /** Returns false if the log of the group that has issued {@code id} lacks it in the cluster. */
@@ -97,8 +111,10 @@ final class ClusterRecords {
     }
     if (record.isImported()
         && !rangesByGroupId.containsKey(id.groupId())
-        && isShared(holder, record.found().position())) {
-      // No move from a group that has been removed can have been undone.
+        && isShared(holder, record.found().position())
+        && (!failoverGroupIds.contains(id.groupId())
+            || isShared(holder, holder.ownershipVersion()))) {
+      // The failover has undone no move that was shipped, or whose source was already removed.
       return true;
     }
     if (!mayHaveRecord(id)) {
@@ -169,7 +185,7 @@ final class ClusterRecords {
   }
 
   private boolean searchRecord(MessageId id) throws IOException {
-    return findMessage(admin, id) != null;
+    return search.findMessage(id) != null;
   }
 
   static @Nullable MessageDetails findMessage(AdminClient admin, MessageId id) throws IOException {

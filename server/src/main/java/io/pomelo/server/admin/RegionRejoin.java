@@ -143,6 +143,10 @@ public final class RegionRejoin implements Closeable {
 
   private void connectToLeaders() throws IOException {
     ClusterRecords records = new ClusterRecords(client.newAdminClient(), view.connector());
+    records.setFailoverGroupIds(
+        view.plan().sharedPrefixes().stream()
+            .map(RegionPlan.SharedPrefix::groupId)
+            .collect(Collectors.toSet()));
     Map<Integer, LogFork> forksByGroupId = new HashMap<>();
     for (Map.Entry<Integer, RegionView.Member> leader : leadersByGroupId.entrySet()) {
       int groupId = leader.getKey();
@@ -154,7 +158,8 @@ public final class RegionRejoin implements Closeable {
           .ifPresent(
               fork -> {
                 forksByGroupId.put(groupId, fork);
-                records.addFencedLog(groupId, contents, fork);
+                records.addFencedLog(
+                    groupId, contents.recordIds(), contents.ownershipVersion(), fork);
               });
     }
     long metadataVersion = readUnshippedEntries(records, forksByGroupId);
