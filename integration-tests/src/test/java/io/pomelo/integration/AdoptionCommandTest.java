@@ -1,5 +1,6 @@
 package io.pomelo.integration;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,7 +60,15 @@ class AdoptionCommandTest {
   }
 
   private void addGroupAfterBackup() throws Exception {
+    takeBackup();
+    addGroup();
+  }
+
+  private void takeBackup() {
     runCommand("cluster", "backup", "--directory", getClusterDirectory(), "--to", getBackups());
+  }
+
+  private void addGroup() throws Exception {
     addedAddresses =
         cluster.addGroups(1).stream().map(Object::toString).collect(Collectors.joining(","));
     admin.createTopic(TOPIC, 4);
@@ -205,6 +214,54 @@ class AdoptionCommandTest {
         .map(MessageDetails::key)
         .as("keys of the pending timers")
         .containsExactlyInAnyOrderElementsOf(expectedKeys);
+  }
+
+  /** The backup lacks the subscription, so the restored cluster keeps nothing for it. */
+  @Test
+  void backlogThatOnlyTheClusterHasExpiredIsSent() throws Exception {
+    admin.createTopic(TIMER_TOPIC, 4);
+    try (Producer producer = client.newProducer()) {
+      for (int index = 0; index < KEY_COUNT; index++) {
+        Message.Builder message = Message.builder(TIMER_TOPIC).key("key-" + index);
+        producer.send(message.body("plain").build());
+        producer.send(message.body("timer").deliverAt(Instant.now()).build());
+      }
+    }
+    takeBackup();
+    client
+        .newConsumer("billing")
+        .topics(TIMER_TOPIC)
+        .start(
+            _ -> {
+              throw new IllegalStateException("expected failure");
+            })
+        .close();
+    addGroup();
+    awaitAssertion(() -> assertThat(admin.describeTopic(TIMER_TOPIC).listGroupIds()).hasSize(2));
+    Set<String> movedKeys = sendMessages(TIMER_TOPIC);
+    restoreFirstGroup();
+    startAllNodes();
+    setRetention("1s");
+    awaitAssertion(() -> assertThat(findMessages(TIMER_TOPIC)).isEmpty());
+    setRetention("1d");
+
+    adoptGroup();
+
+    for (String body : List.of("plain", "timer")) {
+      assertThat(findMessages(TIMER_TOPIC))
+          .filteredOn(message -> Arrays.equals(message.body(), body.getBytes(UTF_8)))
+          .map(MessageDetails::key)
+          .as("keys with the body %s", body)
+          .containsExactlyInAnyOrderElementsOf(movedKeys);
+    }
+  }
+
+  private void setRetention(String retention) {
+    Object server = cluster.getConfigs().getFirst().clientAddress();
+    awaitAssertion(
+        () ->
+            runCommand(
+                "topic", "alter", TIMER_TOPIC, "--retention", retention, "--server", server));
   }
 
   private void cancelAndAwaitPurge(Collection<String> handles) {

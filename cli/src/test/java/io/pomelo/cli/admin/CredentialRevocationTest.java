@@ -357,11 +357,14 @@ class CredentialRevocationTest {
   }
 
   private void rejoinStandby() {
-    CommandResult.runClusterCommand(
-            getClusterDirectory(),
+    CommandResult.runCommand(
+            "cluster",
             "standby",
             "rejoin",
             "--force",
+            "--output=json",
+            "--directory",
+            getClusterDirectory(),
             "--timer-handles",
             directory.resolve("handles"))
         .parseJson();

@@ -163,6 +163,10 @@ class RejoinOutcomeTest {
     startPrimary(1);
     first.addGroups(1);
     first = LocalCluster.open(getClusterDirectory());
+    // A backlog is copied before the handover, and history at some time after it.
+    try (PomeloClient client = openClient(first)) {
+      client.newConsumer("reports").topics("orders").start(_ -> {}).close();
+    }
     addStandby();
     second.killNodes(second.listGroupNodeIds(0));
     List<String> handles = new ArrayList<>();

@@ -41,11 +41,14 @@ final class AdoptedTopics {
 
   private final List<String> createdNames = new ArrayList<>();
   private final Set<Integer> deletedTopicIds = new HashSet<>();
+  private final boolean isFenced;
+
+  /** The cluster has had the group's metadata up to this version, which may be -1. */
   private final long sharedVersion;
 
-  /** The cluster has had the group's metadata up to {@code sharedVersion}, which may be -1. */
-  AdoptedTopics(long sharedVersion) {
-    this.sharedVersion = sharedVersion;
+  AdoptedTopics(GroupAdoption.SharedState shared) {
+    isFenced = shared.isFenced();
+    sharedVersion = shared.metadataVersion();
   }
 
   List<String> listCreatedNames() {
@@ -78,7 +81,7 @@ final class AdoptedTopics {
       TopicMetadata topic = metadata.findTopic(original.name());
       if ((topic == null || topic.topicId() != original.topicId())
           && metadata.mayHaveDeletedTopic(original.name())
-          && isShared(original)) {
+          && (isShared(original) || wasDeletedAfterFailover(original, group, metadata))) {
         deletedTopicIds.add(original.topicId());
         continue;
       }
@@ -109,6 +112,18 @@ final class AdoptedTopics {
     if (!values.isEmpty()) {
       admin.changeTopicAttributes(topic, values);
     }
+  }
+
+  /** Decides if the log no longer tells the shared version. A failover skips versions. */
+  private boolean wasDeletedAfterFailover(
+      TopicMetadata topic, ExcludedGroup group, ClusterMetadata metadata) {
+    long fencedVersion = group.getContents().metadataVersion();
+    return isFenced
+        && sharedVersion < 0
+        && metadata.getUpdateSince(fencedVersion).tombstones().stream()
+            .anyMatch(
+                tombstone ->
+                    tombstone.name().equals(topic.name()) && tombstone.version() > fencedVersion);
   }
 
   /** Each of these versions is at least that of the topic's creation. */

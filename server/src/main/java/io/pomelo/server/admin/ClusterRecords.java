@@ -5,9 +5,13 @@ import io.pomelo.client.MessageDetails;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.inspection.RecordIdRanges;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.protocol.metadata.SubscriptionMetadata;
+import io.pomelo.protocol.metadata.SubscriptionTable;
+import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.server.admin.ExcludedGroup.StoredRecord;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.support.Retries;
@@ -38,6 +42,8 @@ final class ClusterRecords {
   private final Map<Integer, Long> handoverPositionsByGroupId = new HashMap<>();
   private final Map<Integer, Set<Integer>> queueIdsByGroupId = new HashMap<>();
   private final Map<Integer, FencedLog> fencedLogsByGroupId = new HashMap<>();
+  private final Map<Integer, SubscriptionTable> subscriptionsByHolderId = new HashMap<>();
+  private SubscriptionTable subscriptions = SubscriptionTable.EMPTY;
   private Set<Integer> failoverGroupIds = Set.of();
 
   /** Knows no group of the cluster. */
@@ -60,6 +66,7 @@ final class ClusterRecords {
             try (ExcludedGroup leader =
                 ExcludedGroup.connectToLeader(connector, addresses, group.groupId())) {
               rangesByGroupId.put(group.groupId(), leader.getContents().recordIds());
+              subscriptions = leader.getContents().subscriptions();
               queueIdsByGroupId.put(group.groupId(), leader.listQueueIds());
               handoverPositionsByGroupId.put(
                   group.groupId(), leader.getContents().lastHandoverPosition());
@@ -75,6 +82,11 @@ final class ClusterRecords {
   /** Adds a fenced group that the standby had copied up to {@code fork}. */
   void addFencedLog(int groupId, RecordIdRanges recordIds, long ownershipVersion, LogFork fork) {
     fencedLogsByGroupId.put(groupId, new FencedLog(recordIds, fork, ownershipVersion));
+  }
+
+  /** Adds the subscriptions of a group outside the cluster. */
+  void addSubscriptions(int holderId, SubscriptionTable holderSubscriptions) {
+    subscriptionsByHolderId.put(holderId, holderSubscriptions);
   }
 
   /** Sets the groups of which the standby had a copy at the failover. */
@@ -97,7 +109,7 @@ final class ClusterRecords {
   boolean mayHaveOutcome(MessageId id, int holderId) throws IOException {
     boolean isImported = id.groupId() != holderId;
     if (!fencedLogsByGroupId.containsKey(holderId)) {
-      return isImported && hasKeptRecord(id);
+      return isImported && (hasStayed(id) || hasStoredRecord(id));
     }
     return mayHaveRecord(id) || (isImported && searchRecord(id));
   }
@@ -107,7 +119,8 @@ final class ClusterRecords {
     MessageId id = record.id();
     FencedLog holder = fencedLogsByGroupId.get(holderId);
     if (holder == null) {
-      return record.isImported() && hasKeptRecord(id);
+      return record.isImported()
+          && ((hasStayed(id) && isAbsenceAnOutcome(record, holderId)) || hasStoredRecord(id));
     }
     if (record.isImported()
         && !rangesByGroupId.containsKey(id.groupId())
@@ -137,15 +150,43 @@ final class ClusterRecords {
         : mayHaveCopy(record, holder);
   }
 
-  /** A record is not kept if the cluster's group has handed it over to one that was given up. */
-  private boolean hasKeptRecord(MessageId id) throws IOException {
+  /** Returns true only if the cluster's group has stored {@code id}, and not handed it over. */
+  private boolean hasStayed(MessageId id) {
     RecordIdRanges ranges = rangesByGroupId.get(id.groupId());
-    boolean hasStayed =
-        ranges != null
-            && isIssued(id)
-            && ranges.findPosition(id.position())
-                >= handoverPositionsByGroupId.getOrDefault(id.groupId(), Long.MAX_VALUE);
-    return hasStayed || (mayHaveRecord(id) && searchRecord(id));
+    return ranges != null
+        && isIssued(id)
+        && ranges.findPosition(id.position())
+            >= handoverPositionsByGroupId.getOrDefault(id.groupId(), Long.MAX_VALUE);
+  }
+
+  private boolean hasStoredRecord(MessageId id) throws IOException {
+    return mayHaveRecord(id) && searchRecord(id);
+  }
+
+  /**
+   * Returns whether the cluster can lack {@code record} only because it was cancelled, rolled back
+   * or consumed. It keeps no backlog for a subscription that only the holder knows.
+   */
+  private boolean isAbsenceAnOutcome(StoredRecord record, int holderId) {
+    MessageState state = record.found().state();
+    if (state == MessageState.SCHEDULED || state == MessageState.CANCELLED) {
+      return true;
+    }
+    if (record.findTimerHandle() == null
+        && !MessageRecord.hasFlag(record.getRecord(), 0, MessageRecord.FLAG_TRANSACTIONAL)) {
+      return false;
+    }
+    int topicId = record.location().topic().topicId();
+    SubscriptionTable holder =
+        subscriptionsByHolderId.getOrDefault(holderId, SubscriptionTable.EMPTY);
+    return holder.isEnabled()
+        && holder.getTopic(topicId).byConsumerGroup().entrySet().stream()
+            .allMatch(
+                entry -> {
+                  SubscriptionMetadata own =
+                      subscriptions.findSubscription(entry.getKey(), topicId);
+                  return own != null && own.createdVersion() == entry.getValue().createdVersion();
+                });
   }
 
   /** Returns true only if the cluster has the copy and its move's decision, and has kept both. */

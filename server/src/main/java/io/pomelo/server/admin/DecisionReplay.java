@@ -121,6 +121,11 @@ final class DecisionReplay {
     }
   }
 
+  List<RegionRejoin.Conflict> replayCancellations(Producer producer) throws IOException {
+    cancelTimers(cancelledTimers, producer);
+    return List.copyOf(conflicts);
+  }
+
   /** The cancellations come first, because a commit makes an overdue timer fire. */
   List<RegionRejoin.Conflict> replayDecisions(Producer producer) throws IOException {
     cancelTimers(cancelledTimers, producer);

@@ -117,6 +117,7 @@ public final class GroupAdoption implements Closeable {
     this.client = client;
     this.records = records;
     this.shared = shared;
+    records.addSubscriptions(group.getGroupId(), group.getContents().subscriptions());
     loadTransactions();
   }
 
@@ -226,14 +227,14 @@ public final class GroupAdoption implements Closeable {
     checkDecisions(committedIds, rolledBackIds);
     OffsetRanges selected = selectRanges();
     checkDecisions(committedIds, rolledBackIds);
-    AdoptedTopics topics = new AdoptedTopics(shared.metadataVersion());
+    AdoptedTopics topics = new AdoptedTopics(shared);
     topics.createMissing(group, client.newAdminClient(), connector);
     try (Producer producer = client.newProducer();
         Sender sender = new Sender(producer, listener, topics)) {
       sender.omissions.addAll(selected.listOmissions());
       if (!shared.isFenced()) {
         sender.omissions.addAll(
-            MovedOutcomes.repeatDecisions(group, records, client.newAdminClient(), producer));
+            MovedOutcomes.repeatCancellations(group, records, client.newAdminClient(), producer));
       }
       selected.readMessages(sender::sendRecord);
       for (StoredRecord held : heldMessages) {
@@ -308,8 +309,10 @@ public final class GroupAdoption implements Closeable {
         visibleRecordListener.accept(stored.id());
       }
       if (records.hasRecord(stored, group.getGroupId())) {
-        if (!shared.isFenced()) {
-          MovedOutcomes.repeatCommit(stored, client.newAdminClient());
+        if (!shared.isFenced() && !MovedOutcomes.tryRepeatCommit(stored, client.newAdminClient())) {
+          omissions.add(
+              stored.toOmission(
+                  "it was committed, and the cluster has rolled it back, cancelled it or expired it"));
         }
         return;
       }

@@ -18,8 +18,8 @@ import java.util.Objects;
 final class MovedOutcomes {
   private MovedOutcomes() {}
 
-  /** Returns the outcomes that do not hold in the cluster, or that cannot be read. */
-  static List<GroupAdoption.Omission> repeatDecisions(
+  /** Returns the cancellations that do not hold in the cluster, or that cannot be read. */
+  static List<GroupAdoption.Omission> repeatCancellations(
       ExcludedGroup group, ClusterRecords records, AdminClient admin, Producer producer)
       throws IOException {
     List<GroupAdoption.Omission> omissions = new ArrayList<>();
@@ -37,7 +37,7 @@ final class MovedOutcomes {
                   .formatted(group.getGroupId())));
     }
     replay.readSchedule(group);
-    for (RegionRejoin.Conflict conflict : replay.replayDecisions(producer)) {
+    for (RegionRejoin.Conflict conflict : replay.replayCancellations(producer)) {
       omissions.add(
           new GroupAdoption.Omission(
               conflict.id(),
@@ -49,14 +49,19 @@ final class MovedOutcomes {
     return omissions;
   }
 
-  /** Commits the cluster's copy of {@code record} if only the adopted group has committed it. */
-  static void repeatCommit(StoredRecord record, AdminClient admin) throws IOException {
-    if (record.found().state() != MessageState.HALF
-        && MessageRecord.hasFlag(record.getRecord(), 0, MessageRecord.FLAG_TRANSACTIONAL)) {
-      MessageDetails copy = ClusterRecords.findMessage(admin, record.id());
-      if (copy != null && copy.state() == MessageState.HALF) {
-        admin.commitTransaction(Objects.requireNonNull(copy.transactionId()));
-      }
+  /**
+   * Commits the cluster's copy of {@code record} if only the adopted group has committed it, and
+   * returns false if that copy is gone. The log is no proof, since it has refused decisions too.
+   */
+  static boolean tryRepeatCommit(StoredRecord record, AdminClient admin) throws IOException {
+    if (record.found().state() == MessageState.HALF
+        || !MessageRecord.hasFlag(record.getRecord(), 0, MessageRecord.FLAG_TRANSACTIONAL)) {
+      return true;
     }
+    MessageDetails copy = ClusterRecords.findMessage(admin, record.id());
+    if (copy != null && copy.state() == MessageState.HALF) {
+      admin.commitTransaction(Objects.requireNonNull(copy.transactionId()));
+    }
+    return copy != null;
   }
 }

@@ -1,0 +1,8 @@
+# An adoption dropped a backlog that only the restored cluster had expired
+
+- **Found by:** An independent model that tested [the fix](adoption-resends-cancelled-timers.md) that caused it.
+- **Symptom:** A subscription began after the backup, so the restored cluster expired its 88 messages. The adoption sent none, and listed nothing.
+- **Cause:** That fix skipped every record that the cluster had ever had.
+- **Fix:** A record that the cluster no longer has is skipped only if it is a timer that is not due, or a timer or transactional message of a topic whose subscriptions the cluster has had throughout.
+- **Limit:** With a newer subscription, a cancelled timer that is due is sent, and counted in `omissions`.
+- **Test:** `AdoptionCommandTest#backlogThatOnlyTheClusterHasExpiredIsSent`, which failed without the fix.
