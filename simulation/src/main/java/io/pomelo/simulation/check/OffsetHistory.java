@@ -57,7 +57,7 @@ final class OffsetHistory {
 
   /** The source of a move expires messages itself, which leaves leading absent entries. */
   private static int findFirstCheckedIndex(IndexEntries entries) {
-    return entries.findRemoteSource() == null && !entries.isImported()
+    return entries.findRemoteSource() == null
         ? 0
         : IntStream.range(0, entries.getCount())
             .filter(entries::isPresent)
@@ -72,6 +72,10 @@ final class OffsetHistory {
         entriesByOffset.computeIfAbsent(
             new TopicOffset(topic.topicId(), offset), _ -> new ArrayList<>());
     boolean isPresent = entries.isPresent(index);
+    // The source can expire messages between two pages of a copy.
+    if (!isPresent && entries.isImported()) {
+      return;
+    }
     for (KeyedEntry expected : knownEntries) {
       if (queue.hashRange().contains(expected.routingHash())) {
         if (!isPresent
