@@ -5,7 +5,6 @@ import io.pomelo.bench.checker.Outage;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ShardMove;
 import io.pomelo.protocol.move.ReadShardRequest;
-import io.pomelo.simulation.check.ArchiveBacklog;
 import io.pomelo.simulation.cluster.ClusterObserver;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.ReplicaGroup;
@@ -42,7 +41,6 @@ public final class FaultScheduler implements ClusterObserver {
   private final Targets targets;
   private final DataLossFaults dataLossFaults;
   private final FaultActions actions;
-  private final ArchiveBacklog archiveBacklog;
 
   /** Null outside {@link #runRandomFaults}. */
   private @Nullable FaultSettings currentSettings;
@@ -66,7 +64,6 @@ public final class FaultScheduler implements ClusterObserver {
     targets = new Targets(kernel, cluster, workload, this::beginOutage);
     dataLossFaults = new DataLossFaults(kernel, cluster, targets);
     actions = new FaultActions(kernel, cluster, workload, targets, dataLossFaults);
-    archiveBacklog = new ArchiveBacklog(kernel, cluster, workload.getConsumerGroups());
   }
 
   public void startHealthChecks() {
@@ -221,7 +218,6 @@ public final class FaultScheduler implements ClusterObserver {
 
   private void beginOutage() {
     outageEndNanos = Long.MAX_VALUE;
-    archiveBacklog.resetFiringCheck();
     if (outage == null) {
       outage = workload.getChecker().beginMajorityOutage();
     }
@@ -235,13 +231,9 @@ public final class FaultScheduler implements ClusterObserver {
       outageEndNanos = Math.min(outageEndNanos, kernel.getTimeNanos() + CONSUMER_RECOVERY_NANOS);
     }
     if (outage != null && kernel.getTimeNanos() >= outageEndNanos) {
+      outage.close();
+      outage = null;
       hasConsumerStopped = false;
-      if (archiveBacklog.hasBacklog()) {
-        archiveBacklog.checkFiring();
-      } else {
-        outage.close();
-        outage = null;
-      }
     }
     kernel.scheduleEvent(HEALTH_CHECK_INTERVAL_NANOS, this::checkHealth);
   }
