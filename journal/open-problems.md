@@ -3,32 +3,24 @@
 The state of 0.5.0, which is not released. "By reading" marks what no run has confirmed. [class-a-audit.md](class-a-audit.md) has the state of each loss and wrong answer of 0.3.0,
 and [unconfirmed-leads.md](unconfirmed-leads.md) that of its leads. [One group](runs-0.5.md) and [24 groups](time-at-scale.md#release-050) have runs of 0.5.0; the other figures are those of 0.4.0.
 
-## Reproduced on 0.4.0, and not attempted
-
-**None of these has an expected-failure test or a file in `bugs/`.** Each cause is one piece of work.
-
-| Cause | Bugs |
-|---|---|
-| Delivery depends on other groups | `remove-group` cuts off Remoting clients and their pulls; a proxy's reload ends failover; a group that has missed a split refuses consumers. Partly fixed: [a former group's outage](bugs/remoting-home-group-outage-stops-moved-queues.md) |
-| Partial compatibility with 0.3.0 | A slow old consumer delays others; a hanging call stalls a queue after a split, or before the finalization |
-| Unbounded waits | `dead-letter add` after a failed freeze; a failing orderly listener blocks `remove-group` |
-| Commands read one region's directory | `cluster secure` omits the standby's changed nodes, or the first region; `standby add` takes the primary's spare, and fails after `remove-spare`; a switchover splits the backups' history |
-| The console | Pages on a spare; which region serves it; the counts and groups of a move; a replaced node that stays down; unusual text |
-
-## Found since, and open
+## Found since 0.4.0, and open
 
 Each has an expected-failure test, unless its file says otherwise.
 
-[find-omits-message-of-wrong-clock](bugs/find-omits-message-of-wrong-clock.md),
-[upgrade-conversion-reorders-timers](bugs/upgrade-conversion-reorders-timers.md),
-[broker-pending-size-lags](bugs/broker-pending-size-lags.md),
-[removed-name-server-stalls-producers](bugs/removed-name-server-stalls-producers.md),
-[archive-successor-lacks-store](bugs/archive-successor-lacks-store.md),
-[deleted-topic-blocks-move](bugs/deleted-topic-blocks-move.md),
-[move-after-split-multiplies-index](bugs/move-after-split-multiplies-index.md),
-[remoting-fast-clock-of-two-delays-timers](bugs/remoting-fast-clock-of-two-delays-timers.md),
-[remoting-search-after-removal](bugs/remoting-search-after-removal.md),
-[remoting-broadcast-lite-pull-replays-child](bugs/remoting-broadcast-lite-pull-replays-child.md).
+| Class | Bugs |
+|---|---|
+| Loss | [failover-loses-unshipped-dead-letter](bugs/failover-loses-unshipped-dead-letter.md), beyond 2 s of lag |
+| Wrong answer | [upgrade-conversion-reorders-timers](bugs/upgrade-conversion-reorders-timers.md), for which a fix is possible but not built; [find-omits-message-of-wrong-clock](bugs/find-omits-message-of-wrong-clock.md), before format version 5; [rejoin-revives-deleted-topic](bugs/rejoin-revives-deleted-topic.md), for subscriptions; [remoting-broadcast-lite-pull-replays-child](bugs/remoting-broadcast-lite-pull-replays-child.md), with a proof. Without a test: [3 of 8,000 timers after an interrupted rejoin](bugs/second-rejoin-duplicates-timers.md), and [cancellations beyond the log's allowance](bugs/rejoin-loses-freed-cancellations.md) |
+| Security | [grpc-signature-never-expires](bugs/grpc-signature-never-expires.md), within eight days; [remoting-broadcast-claims-other-namespace](bugs/remoting-broadcast-claims-other-namespace.md), with a seek; [security-unverified-dead-letter-reaches-any-topic](bugs/security-unverified-dead-letter-reaches-any-topic.md), without an attempt in code |
+| Late timers | [remoting-fast-clock-of-two-delays-timers](bugs/remoting-fast-clock-of-two-delays-timers.md), not attempted. Without a test: [an orderly consumer during a split's delay, and the proxy's reload](bugs/stock-timers-late-around-moves.md) |
+| Cost | [move-after-split-multiplies-index](bugs/move-after-split-multiplies-index.md), for history that is read through a former owner |
+
+Unexplained, and possibly losses or wrong answers:
+
+- [Growth seed 300251](simulator-coverage.md#new-seeds-before-050): a move's copy lacks one offset, in a topic with a retention of 1 s. The new check was relaxed without a proof that the source had expired it.
+- An upgrade from 0.3.0 on saturated cores had 45 timers of an orderly Remoting consumer up to 59 s late, around its restart.
+- Two repeated cancellations during a removal's moves were refused as "no longer remembered", 12 s after the first. That preceded [a related fix](bugs/repeated-cancellation-not-found-after-moves.md).
+- With a hung orderly listener, 102 of 288 messages were redelivered after a split and a move, in order.
 
 ## What the fixes of 0.5.0 leave
 
@@ -36,18 +28,19 @@ By reading, and without tests. The workarounds that docs/known-issues.md has gai
 
 | Area | Remaining cases and leads |
 |---|---|
-| A move that one side has lost | A promotion that lacks a move loses its timers, transactions and copied backlog. Nothing is reattached after a lost gather or two further moves. The restore's check needs a running node. A loss in the middle of a chain of sources is not probed. A dead letter's original is acknowledged before the copy's standby has it. `CredentialVersionFile.scanLog` misses the update in command 159 |
-| Rejoin and adoption | A repeated command repeats plain messages. `adopt-group` starts at the backlog, recreates deleted topics, and can adopt a moved timer that the cluster has cancelled and purged. `RECALL_ATTEMPTS` is not repeated. There is no seeded test |
-| Regions | A restored cluster with a standby of its own merges the original's plan, since a plan names no restore generation. A node that misses three failovers stays at `log_diverged`. The finalization's check of the standby is only in the command. Settings do not reach the standby's spares |
-| Replacement and promotion | No comparison precedes the erasure of a controller replica or a drained group. A rolled-back node and an unerased former voter can elect a leader while the successor is down. `RestoreDetector.recordTermBoundaries` stores checksum 0 for an uncached entry, which counts as equal, so a diverged log could be erased. `CatchUpThrottle` keeps a commit position across restore generations |
+| A move that one side has lost | A promotion that lacks a move loses its timers, transactions and copied backlog. Nothing is reattached after a lost gather or two further moves. The restore's check needs a running node. A loss in the middle of a chain of sources is not probed  |
+| Rejoin and adoption | A repeated command repeats plain messages. `adopt-group` starts at the backlog, and recreates deleted topics. It searches the cluster for each moved plain message, one at a time. A topic of both regions keeps the new primary's attributes. `RECALL_ATTEMPTS` is not repeated. There is no seeded test |
+| Regions | A restored cluster with a standby of its own merges the original's plan, since a plan names no restore generation. A node that misses three failovers stays at `log_diverged`. The finalization's check of the standby is only in the command. A promotion of the controller begins a new lineage of backups |
+| Replacement and promotion | A lost write of `manifest.0` or `identity.0` recovers the older copy. `CatchUpThrottle`'s reset at a new restore generation has no test |
 | Object storage | A group's first use of a `file:` store cannot tell an unmounted volume. A backup in a directory keeps its objects for `--keep-history` only. A restored cluster's hold starts at its first leader. Deletion waits for no replaced node, and no minority of the standby |
 | Splits and Remoting | A 4.x broadcast lite-pull consumer skips a child if its process first calls `maxOffset` of the finished parent. A follower that learns of a split late trusts an adopted offset. A pull at 0 is served if the master changes after a failed offset query. A substitute group without the controller does not learn of its second broker |
 | Layouts | Tens of thousands of subscriptions can time out a freeze. A replay reads a parent's index once for each child. Moves cut small topics' queues more often, which reorders selectors |
 | Topics and ids | Below format version 5, a controller's restart forgets unapplied deletions. A consumer of 0.4.0 does not subscribe to unreached topics. Attributes and settings wait for no group. A repeated cancellation can get `TIMER_NOT_FOUND` after the owner's purge |
-| Clocks and credentials | [Some local clock reads](group-time.md) remain. A node with a wrong clock and no peers can refuse its first send. A whole restore revives deleted credentials, with a warning. `add-spare --hosts` without `ca.key` writes no certificate |
-| Size limits | `remove-group` can join two parts of a topic above its `retention-size` or `drop` quota, which deletes messages without a warning. Early expiry in a target can drop history that is not copied yet. Sends that a freeze refuses seem to be logged at each retry |
+| Clocks and credentials | [Some local clock reads](group-time.md) remain. A node with a wrong clock and no peers can refuse its first send. A whole restore revives deleted credentials, with a warning. A replaced and removed node accepts its old credentials after its start, until another node answers it |
+| Size limits | Moved timers that fire after a join count as new messages, so two parts' timers share one limit. Queues of different groups that become one shard count as one part |
 | At the limits | [A slow leader without stolen time](time-at-scale.md#release-050) stays; seen once, with late timers. A group accepts 4 million timers for each second, but fires 3 million. Links have not run with an object store, a standby, power loss or without hard links. Stock senders may lose half a round trip to the pacing of deliveries |
-| Seen in tests | Netty reported leaks in `PeerMessenger` and `TailCache`. `GrowthRun.retryCall` misses `RequestException` |
+| Waits and listings | A merge can stall a queue behind a hanging call of 0.3.0, and a group with both releases can leave a queue unowned. A move's waits are in `cluster progress`, not in health. Behind the proxy, a home group with a survivor but no majority stops its moved queues. `deleteSubscription` goes to the groups of one view. A lock can end between the buffer check and the lock request. `standby status` says `streaming` while the primary is lost |
+| Seen in tests | Netty reported leaks in `PeerMessenger`, `TailCache` and `PageRead.copyTimers`. `GrowthRun.retryCall` misses `RequestException` |
 
 The fixes' costs are in their files; none is measured. The largest for users: a deletion or alteration of a topic fails while one of its groups is down; clients before 4.9.5 stay refused
 by a group that has served a removed broker; no object is deleted while a member is down; a spare without contact accepts only `admin`; and searches by time read whole entries.
@@ -58,14 +51,14 @@ by a group that has served a removed broker; no object is deleted while a member
 |---|---|
 | [A search by `KEYS`](key-index.md) that is empty and incomplete, while the index is built or beyond its cap, reads as "no message" | An expected failure |
 | A member that joins, or a reset, during [`split-delay`](bugs/remoting-timers-late-after-rebalance.md) delays a queue | The first is an expected failure; the second is by reading |
-| A [failover](standby.md#remaining-work) can still lose a moved shard's consumed history if the source is short of disk space | No test |
+| A [failover](standby.md#remaining-work) can still lose a moved shard's consumed history if the source is short of disk space, and the standby over 15 s behind | Intended; `QueueHistoryTest` |
 | A client of 0.4.0 or earlier, or Remoting before 4.9.5, can reach [the wrong group](self-healing.md) if an operator reuses an address, or sets `spare-reuse=any-group` | By reading |
 | A pipelined Remoting send that a split reroutes during a probe can pass its predecessor. P2 excludes asynchronous sends | By reading |
 | A [paused reader of 0.3.0](bugs/upgrade-paused-old-reader-reorders-key.md) can reorder a key during the conversion of seals | A proof and an expected failure; one that starts during a gather has neither |
 | Ordered consumers of 0.4.0 on leaders of 0.3.0 get nothing after a split, until those are upgraded | The changelog says to upgrade the nodes first. No test |
 | After a failover, each [old name server](bugs/standby-fenced-name-server-keeps-clients.md) costs a default Remoting client 30 s | An expected failure |
 | Remoting before 4.9.5 cannot use a moved queue while [its home group's nodes](bugs/remoting-home-group-outage-stops-moved-queues.md) are all down; later clients wait for a route query | No test |
-| A consumer that replays small or split queues from the object store is slow, so its timers are late | Growth seed 101143 of 416b3305 with the fix for splits; no test |
+| A consumer that replays small or split queues from the object store is slow, so its timers are late | Seed 400035 of d829fd32; no test |
 | [Stock consumers' timers are late around moves](bugs/stock-timers-late-around-moves.md): up to 10.4 s on saturated cores, and once 5.7 s on 13 cores. Remoting's were 6 s late in a partition between groups | No test |
 | A lite-pull consumer's timers were 19 s late after the upgrade, and once 43 s | [Seen](history-check-0.4.md#findings); its log shows a race in the client. No test |
 | No gRPC send succeeded for 40 s after all nodes were killed, of which their restart took 22 s | [Seen once](release-features-check.md) on saturated cores, and not examined |
@@ -94,11 +87,11 @@ by a group that has served a removed broker; no object is deleted while a member
 ## Unfinished
 
 - **Consumers.** Not started: reads by zone, members that share a queue, and a subscription's own backlog policy. The restart of 24 groups is not timed.
-- **[Self-healing](self-healing.md).** A returned node serves only its former group by default, so the common pool of spares shrinks. One rebuild exceeded `rebuild-rate`.
+- **[Self-healing](self-healing.md).** A returned node serves only its former group by default, so the common pool of spares shrinks.
 - **[Object storage](object-storage.md)** and **[the standby](standby.md#remaining-work)** end with their remaining work. The comparison of object layouts is a model. The seeded simulator has no second region.
   A removal's copy of archived history, and a rejoin of 1,200 subscriptions, were [very slow](regions-and-soak.md#what-these-runs-found); neither was timed after its change.
 - **Splits and moves.** A freeze still delays all firing and decisions of the source, for 0.1 to 0.4 s. A Remoting queue's requests pass the group that created it. Seeds with sealed data have only splits, and a simpler checker; sealing the main workload's topics failed 4 of 4 seeds and was not traced.
-  After a conversion, one Remoting member gets all open queues. A repeated `remove-group` exits with 1.
+  After a conversion, one Remoting member gets all open queues.
 - **The simulator** runs stock consumers only in scenario tests. [The sweeps](reproducers-0.4.md) are far below the goal of 10,000 seeds; a seed takes about 5 core-seconds.
 - **[Operations](controller-operations.md)** cannot be cancelled. `cluster restart`, `adopt-group` and `standby rejoin` run in the command line.
 - **Replaced code that remains** for 0.3.0: `CHANGE_PROGRESS` with `ChangeFence`, and the code that serves unconverted seals. `ClientOffsets` has no replacement yet. `GroupState` and `ClusterMetadata` have over 700 lines.
@@ -126,26 +119,23 @@ by a group that has served a removed broker; no object is deleted while a member
 
 ## Due
 
-- **`.ci/run` has no pass on the final code.** [Its last three runs](test-suite.md#full-runs-of-050) each had a failure, all since fixed.
-- **Not run at the limits:** the highest rate within limits, `benchmarks/disk-latency` beside [the ceiling](disk-stalls.md), twice the peak, ten times the timers or topics, a hot key, a move or rebuild at peak, stock clients with TLS, and overload with [the new floor](window-floor.md).
-- **No independent test** of joint membership, superseded nodes, the quotas of moves, the new defaults or the batching. No rolling upgrade from real 0.4.0 nodes has run since `HELLO`, `GroupReport` and the entry header changed.
-- **Files in `bugs/`.** 44 reproduced bugs of 0.4.0 are named in none. Some are open, and others are fixed under another name, such as those of clocks and of moved ids. Each needs its name in a file.
-- **A second reading** of all 126 tests, checkers and benchmarks that have lost lines: [test-changes.md](test-changes.md) has not been compared with that list. `benchmarks/grpc` has no verdict.
+- **CI.** [The full runs](test-suite.md#full-runs-of-050) have the state. `DeterminismTest` and `PurgeCrashTest` exceed their 5 minutes at a load average above 100.
+- **Seeds.** About 500 new ones have run, of 2,000 and then 5,000.
+- **The reproducers of 0.4.0** last ran together on 864b6025, where 59 of 80 passed. The others are reported to pass singly, except the conversion's timers, and four that reject a fix:
+  the old client on another broker's queue parses a table as JSON, the stale metadata needs `spare-reuse=any-group`, the rejoin beside a lost group needs `--abandon-groups`, and a split beside a consumer of 0.3.0 is now refused.
+- **`tools/history-check`** still has late Remoting timers through growth without a fault. Its `upgrade` scenario now restarts a second native consumer, and has not run since.
+- **The rolling upgrade from 0.4.0** passed on e4bba088, and needs a run on the final code. So does the history of both regions with a restore, whose harness is not in the repository.
+- **Not run at the limits:** the highest rate within limits, `benchmarks/disk-latency` beside [the ceiling](disk-stalls.md), ten times the timers, a hot key, thousands of connections, a move at peak, and stock clients with TLS.
+  [Goodput under overload](runs-0.5.md#at-the-limits) may have fallen by a tenth.
+- **Not tested independently:** the restore of one side of a move, faults during the controller's move, topic changes while a group is down, and the proxy's reload.
 - **Failing tests for fixes.** The rejoin's moved history, promotion and rebuild have only reproducers and `LogForkTest`. A new leader's limit on its commit position, and several clock paths, have no test of their own.
-  No test was seen to fail without [the TLS fix](bugs/archive-interrupted-upload-overflows-stack.md), [the one-pass capture](checkpoint-capture.md), [the unstarted queue's count](bugs/growth-move-counts-from-negative-offset.md) or `restartIfRecreated`.
-  The capture and [the windows' floor](window-floor.md) have no file in `bugs/`. Not all reproducers have run on the final code.
-- **The README** names only the worst open bugs, and lacks the slow leader, the search with a wrong clock and the unmeasured timers; docs/known-issues.md lacks those of the console and the migration.
-- **Expected-failure tests** for the first table, and for the other cases above that have none: among them the slow leader, the size limits at `remove-group`, and the remaining cases of replacement and promotion.
-- **Independent runs.** Six have covered the core, the clients, the operator's tools and the earlier fixes of 0.5.0. They found 28 bugs, three of them caused by those fixes. None has covered the confirmed topic changes, rejoin and adoption,
-  a move that one side has lost, the ids of moved records, the fencing of regions, the positions in a split's child, or the repairs of those three bugs.
-- **The reproducers of 0.4.0** ran once together, before the fixes of quotas and defaults, on 864b6025 and a busy machine: 59 of 80 pass, 18 show a bug of the first table, and three reject a fix and passed only in adapted form or in tests.
-  Of those three, the old client on another broker's queue parses a table as JSON, the stale metadata needs `spare-reuse=any-group`, and the rejoin beside a lost group needs `--abandon-groups`.
-  Three passes show no fix: the adopted timers' script reaches no check, and nobody has worked on the copied history's age or the removed nodes' pulls.
+  No test was seen to fail without [the TLS fix](bugs/archive-interrupted-upload-overflows-stack.md), [the one-pass capture](checkpoint-capture.md), [the unstarted queue's count](bugs/growth-move-counts-from-negative-offset.md), `restartIfRecreated` or [the signatures' clock](bugs/grpc-fast-clock-expires-signatures.md).
+- **Expected-failure tests** for the cases above that have none, among them the slow leader, which [half a core did not reproduce](runs-0.5.md#at-the-limits).
+- **[The leads of 0.4.0](unconfirmed-leads.md)** include many that were not tried.
 - **Causes.** Unknown: the set-up of the Remoting `StandbyRegionTest`, and growth seeds 102703 and 200227.
   Only inferred: `SendHistoryTest`, the violations of two `timer-burst` runs, `SealConversionLoadTest`, `ArchivedTopicTest`, `GrowthLoadTest`, `SelfHealingTest`, `SplitTimerTest`, `StandbyCommandTest`, `SubscriptionHistoryTest`, the exhausted ports, and seeds 112, 101015 and 101143.
-  `DeterminismTest` and `PurgeCrashTest` exceed their 5 minutes at a load average above 100.
-- **[Weaker tests](test-changes.md#changes-for-050)** are not restored: the waits in `SealConversionLoadTest` and `ArchivedTopicTest`, the repeated lock requests, `PromoteSurvivorTest`, `KeySearchTimeLimitTest` and `SplitTimerTest`.
-- **Duplicated code:** `LogComparison` and `DivergenceDetector`, and the set-ups of the rejoin's tests.
+- **[Weaker tests](test-changes.md#changes-for-050)** are not all restored, and three changes lack a second reader.
+- **Duplicated code:** the set-ups of the rejoin's tests.
 - **Journal files with options and their numbers** for `split-delay`, `spare-reuse` and the limits on requests in large clusters. Each has only a section or a bug's file, and one option was built.
 
 ## Open bugs

@@ -56,3 +56,15 @@ Descriptors and disk use level off. Memory rose by 0.9 GiB when the group took i
 ## 35 minutes on 0.5.0
 
 The second question again, since the log now has [holes](log-holes.md), and moves and quotas have changed. The machines and the workload are the same.
+
+One run of e809b1c6 acknowledged 62 million messages, with no failed send, no violation and no warning in a node's log. The latest timer was 202 ms late. `add-group` took 16 s, and `remove-group` 250 s.
+The acknowledgement's p50 was 15.5 ms and its p99 127 ms, **above the 8.7 and 39 ms of 0.4.0**. The machines were not the same: the first group's lost 7 to 13% of their time, and two bare round trips had a p99 of 66 ms.
+So this run shows neither a regression nor its absence. The slowest send took 0.9 s.
+
+| Minutes | 0 to 5 | 5 to 10 | 10 to 15 | 15 to 20 | 20 to 25 | 25 to 30 | 30 to 35 |
+|---|---|---|---|---|---|---|---|
+| Resident memory, MiB | 2,302 | 2,569 | 3,012 | 3,044 | 3,584 | 3,922 | 3,924 |
+| Descriptors | 211 | 235 | 234 | 212 | 213 | 233 | 227 |
+| Disk, MiB | 3,887 | 6,886 | 9,786 | 10,919 | 12,347 | 11,810 | 11,631 |
+
+The highest memory fell to 3,146 MiB by the end. The store held up to about 8.3 GiB.

@@ -108,12 +108,12 @@ wrong. The client now reports a missing topic only when a controller leader, con
 | f908e4c3 | 400,100 to 400,199, and region seeds 1,000 to 1,023 | None |
 
 - **400035: a timer behind an archived backlog.** All timers had fired, but the consumer still read an outage's backlog from the object
-  store, in blocks of one or two messages with up to 30 ms each. P4 does not bound that. `ArchiveBacklog` now bounds the firing during such a
-  replay, and the delivery is unbounded until it ends. The first guess was that the model charges latency for cached blocks; that is under a third of its tasks.
+  store, in blocks of one or two messages with up to 30 ms each. That is a known issue, and the seed still fails.
+  A check that bounded only the firing meanwhile (7b2e2d24) was reverted, because it excused all queues without a time limit. The first guess was that the model charges latency for cached blocks; that is under a third of its tasks.
 - **300105, 300137, 300197: a copy begins with absent entries.** In 300105, the source had reported early expiry for lack of space. The others were not traced, and pass with the same exemption.
 - **300251: a copy has offset 13, but not 14,** in a topic with a retention of 1 s. The source probably expired it between two pages; that was
   **not proven**. The check now accepts any absent entry of a copy. Recording the source's expiry for each message would make it exact.
 
 Three checks are new or stricter: `AcknowledgementChecker`, `OffsetHistory`, and that only unrepaired damage excuses late timers. A consumer that commits
 every received offset fails the first in 3 of 4 seeds, and P2 in the other. A source that omits every seventh index entry fails the second in the one seed tried.
-No defect was injected for the third, or for `ArchiveBacklog`.
+No defect was injected for the third.

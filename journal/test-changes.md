@@ -619,7 +619,8 @@ read each hunk that removes a line from a test, the simulator or a benchmark scr
 | Test | Verdict |
 |---|---|
 | `SealConversionLoadTest`'s first wait, `ArchivedTopicTest`'s wait for the lag, the repeated lock requests of `OffsetSequenceTest` and `RequestSequenceTest` | **Weaker, and not restored.** Each former form failed by chance |
-| Simulator: P4 behind an archived backlog (seed 400035) | **Weaker.** After an outage, lateness stays excused while any consumer group's watermark in any queue is archived: for all groups and queues, and without a time limit. Meanwhile only the firing has the bound of 5 s. Excuse only that group's queue, and require that its watermark advances |
+| Simulator: P4 behind an archived backlog (seed 400035) | It was weaker, and is reverted |
+| `MoveSizeLimitTest#archiveCountsNoMovedRecord`, `CredentialRevocationTest`'s handle file, the simulator's new `OffsetHistory` | **No second reader yet.** The first required a positive size of archived copies, which [was a bug](bugs/departed-shard-trims-archived-topic.md), and now requires 0. The last accepts any absent entry of a copy |
 | Simulator: `BrokerAudit` | Weaker by one case: it accepts a `LogRangeException` from a node that has stopped since the read began |
 | `PartialSubscriptionScenarioTest`: a missed deletion | Narrower. It stops three nodes instead of two; the former fault has its own test, for [a bug](bugs/partial-deletion-keeps-old-progress.md) |
 | `PendingOperationTest` | Narrower: one queue in one group replaces four in two, because the former sequence is now refused |
