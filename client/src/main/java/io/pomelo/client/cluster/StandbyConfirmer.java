@@ -2,6 +2,7 @@ package io.pomelo.client.cluster;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.region.RegionPlan;
 import java.time.Duration;
@@ -72,7 +73,12 @@ public final class StandbyConfirmer {
             TIMEOUT,
             Callback.of(
                 endId -> completeWaiters(groupId, waiters, endId),
-                failure -> completeWaiters(groupId, waiters, 0)));
+                failure -> completeWaiters(groupId, waiters, getEndId(failure))));
+  }
+
+  /** A leader of release 0.4.0 confirms nothing, so nothing waits for it. */
+  private static long getEndId(RequestException failure) {
+    return failure.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST ? Long.MAX_VALUE : 0;
   }
 
   private void completeWaiters(int groupId, List<Waiter> waiters, long endId) {
