@@ -4,5 +4,6 @@
 - **Symptom:** A subscription began after the backup, so the restored cluster expired its 88 messages. The adoption sent none, and listed nothing.
 - **Cause:** That fix skipped every record that the cluster had ever had.
 - **Fix:** A record that the cluster no longer has is skipped only if it is a timer that is not due, or a timer or transactional message of a topic whose subscriptions the cluster has had throughout.
+- **Wrong guess:** That rule held trivially for a topic without subscriptions, whose fired timers a further test lost after a change of its retention. Such a topic must also have the same settings.
 - **Limit:** With a newer subscription, a cancelled timer that is due is sent, and counted in `omissions`.
 - **Test:** `AdoptionCommandTest#backlogThatOnlyTheClusterHasExpiredIsSent`, which failed without the fix.

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.cli.PomeloCommand;
 import io.pomelo.client.AdminClient;
+import io.pomelo.client.Consumer;
 import io.pomelo.client.Message;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
+import io.pomelo.client.TransactionProducer;
+import io.pomelo.client.TransactionState;
 import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.layout.FreePorts;
@@ -216,9 +219,10 @@ class AdoptionCommandTest {
         .containsExactlyInAnyOrderElementsOf(expectedKeys);
   }
 
-  /** The backup lacks the subscription, so the restored cluster keeps nothing for it. */
-  @Test
-  void backlogThatOnlyTheClusterHasExpiredIsSent() throws Exception {
+  /** The restored cluster lacks the subscription, and has another retention. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void backlogThatOnlyTheClusterHasExpiredIsSent(boolean hasSubscription) throws Exception {
     admin.createTopic(TIMER_TOPIC, 4);
     try (Producer producer = client.newProducer()) {
       for (int index = 0; index < KEY_COUNT; index++) {
@@ -228,16 +232,21 @@ class AdoptionCommandTest {
       }
     }
     takeBackup();
-    client
-        .newConsumer("billing")
-        .topics(TIMER_TOPIC)
-        .start(
-            _ -> {
-              throw new IllegalStateException("expected failure");
-            })
-        .close();
+    Consumer consumer =
+        client
+            .newConsumer("billing")
+            .topics(TIMER_TOPIC)
+            .start(
+                _ -> {
+                  throw new IllegalStateException("expected failure");
+                });
+    consumer.close();
     addGroup();
     awaitAssertion(() -> assertThat(admin.describeTopic(TIMER_TOPIC).listGroupIds()).hasSize(2));
+    if (!hasSubscription) {
+      // As a backlog, the messages were copied before the handover.
+      awaitAssertion(() -> admin.getConsumerGroups().deleteSubscription("billing", TIMER_TOPIC));
+    }
     Set<String> movedKeys = sendMessages(TIMER_TOPIC);
     restoreFirstGroup();
     startAllNodes();
@@ -254,6 +263,34 @@ class AdoptionCommandTest {
           .as("keys with the body %s", body)
           .containsExactlyInAnyOrderElementsOf(movedKeys);
     }
+  }
+
+  @Test
+  void commitBehindAnOpenTransactionIsRepeated() throws Exception {
+    admin.createTopic(TIMER_TOPIC, 4);
+    Map<String, String> laterIdsByKey = new HashMap<>();
+    try (TransactionProducer producer =
+        client.newTransactionProducer("checkout", _ -> TransactionState.UNKNOWN)) {
+      for (int index = 0; index < KEY_COUNT; index++) {
+        Message message = Message.builder(TIMER_TOPIC).key("key-" + index).build();
+        producer.prepare(message);
+        laterIdsByKey.put("key-" + index, producer.prepare(message).getId());
+      }
+    }
+    addGroupAfterBackup();
+    awaitAssertion(() -> assertThat(admin.describeTopic(TIMER_TOPIC).listGroupIds()).hasSize(2));
+    List<String> committedIds = sendMessages(TIMER_TOPIC).stream().map(laterIdsByKey::get).toList();
+    committedIds.forEach(admin::commitTransaction);
+    restoreFirstGroup();
+    startAllNodes();
+
+    adoptGroup();
+
+    assertThat(admin.listTransactions())
+        .map(open -> open.transactionId())
+        .as("open transactions")
+        .doesNotContainAnyElementsOf(committedIds)
+        .hasSize(2 * KEY_COUNT - committedIds.size());
   }
 
   private void setRetention(String retention) {

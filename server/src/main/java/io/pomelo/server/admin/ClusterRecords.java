@@ -11,6 +11,7 @@ import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.SubscriptionMetadata;
 import io.pomelo.protocol.metadata.SubscriptionTable;
+import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.server.admin.ExcludedGroup.StoredRecord;
 import io.pomelo.server.config.HostPort;
@@ -43,6 +44,7 @@ final class ClusterRecords {
   private final Map<Integer, Set<Integer>> queueIdsByGroupId = new HashMap<>();
   private final Map<Integer, FencedLog> fencedLogsByGroupId = new HashMap<>();
   private final Map<Integer, SubscriptionTable> subscriptionsByHolderId = new HashMap<>();
+  private final Map<Integer, TopicConfig> configsByTopicId = new HashMap<>();
   private SubscriptionTable subscriptions = SubscriptionTable.EMPTY;
   private Set<Integer> failoverGroupIds = Set.of();
 
@@ -55,6 +57,7 @@ final class ClusterRecords {
   ClusterRecords(AdminClient admin, NodeConnector connector) throws IOException {
     this(id -> findMessage(admin, id));
     ClusterMetadata metadata = admin.describeCluster();
+    metadata.streamTopics().forEach(topic -> configsByTopicId.put(topic.topicId(), topic.config()));
     for (GroupMetadata group : metadata.getGroups()) {
       List<HostPort> addresses =
           metadata.listGroupNodes(group.groupId()).stream()
@@ -165,7 +168,7 @@ final class ClusterRecords {
 
   /**
    * Returns whether the cluster can lack {@code record} only because it was cancelled, rolled back
-   * or consumed. It keeps no backlog for a subscription that only the holder knows.
+   * or consumed. It keeps nothing for a subscription or a retention that only the holder knows.
    */
   private boolean isAbsenceAnOutcome(StoredRecord record, int holderId) {
     MessageState state = record.found().state();
@@ -179,7 +182,10 @@ final class ClusterRecords {
     int topicId = record.location().topic().topicId();
     SubscriptionTable holder =
         subscriptionsByHolderId.getOrDefault(holderId, SubscriptionTable.EMPTY);
+    boolean hasSameConfig =
+        record.location().topic().config().equals(configsByTopicId.get(topicId));
     return holder.isEnabled()
+        && (hasSameConfig || !holder.getTopic(topicId).byConsumerGroup().isEmpty())
         && holder.getTopic(topicId).byConsumerGroup().entrySet().stream()
             .allMatch(
                 entry -> {

@@ -102,6 +102,9 @@ public final class GroupAdoption implements Closeable {
   /** In log order, which is each key's order. They have no bodies. */
   private final List<StoredRecord> heldMessages = new ArrayList<>();
 
+  /** The held messages that the cluster has too. */
+  private final List<StoredRecord> sharedHeldMessages = new ArrayList<>();
+
   private final Map<Long, UndecidedTransaction> transactionsByPosition = new LinkedHashMap<>();
 
   /** Changes nothing. Takes {@code group}, and closes it in {@link #close}. */
@@ -123,13 +126,12 @@ public final class GroupAdoption implements Closeable {
 
   private void loadTransactions() throws IOException {
     heldMessages.clear();
+    sharedHeldMessages.clear();
     transactionsByPosition.clear();
     group.readHeldMessages(
-        held -> {
-          if (!records.hasRecord(held, group.getGroupId())) {
-            heldMessages.add(held);
-          }
-        });
+        held ->
+            (records.hasRecord(held, group.getGroupId()) ? sharedHeldMessages : heldMessages)
+                .add(held));
     heldMessages.sort(Comparator.comparingLong(held -> held.found().position()));
     for (StoredRecord held : heldMessages) {
       if (held.found().state() == MessageState.HALF) {
@@ -236,6 +238,9 @@ public final class GroupAdoption implements Closeable {
         sender.omissions.addAll(
             MovedOutcomes.repeatCancellations(group, records, client.newAdminClient(), producer));
       }
+      for (StoredRecord held : sharedHeldMessages) {
+        sender.repeatCommit(held);
+      }
       selected.readMessages(sender::sendRecord);
       for (StoredRecord held : heldMessages) {
         if (held.found().state() != MessageState.HALF
@@ -309,11 +314,7 @@ public final class GroupAdoption implements Closeable {
         visibleRecordListener.accept(stored.id());
       }
       if (records.hasRecord(stored, group.getGroupId())) {
-        if (!shared.isFenced() && !MovedOutcomes.tryRepeatCommit(stored, client.newAdminClient())) {
-          omissions.add(
-              stored.toOmission(
-                  "it was committed, and the cluster has rolled it back, cancelled it or expired it"));
-        }
+        repeatCommit(stored);
         return;
       }
       String handle = stored.findTimerHandle();
@@ -350,6 +351,15 @@ public final class GroupAdoption implements Closeable {
       pendingSends.add(
           new PendingSend(
               new StoredMessage(stored.id(), deliverAtMs), producer.sendAsync(message)));
+    }
+
+    /** A rejoin takes the commits from the log instead. */
+    void repeatCommit(StoredRecord stored) throws IOException {
+      if (!shared.isFenced() && !MovedOutcomes.tryRepeatCommit(stored, client.newAdminClient())) {
+        omissions.add(
+            stored.toOmission(
+                "it was committed, and the cluster has rolled it back, cancelled it or expired it"));
+      }
     }
 
     /** The cluster may have been restored since that run, or have failed over to the original. */
