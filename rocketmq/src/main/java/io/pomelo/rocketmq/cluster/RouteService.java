@@ -28,7 +28,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -54,6 +53,17 @@ public final class RouteService {
 
   private record QueueData(String brokerName, int readQueueNums, int writeQueueNums, int perm) {}
 
+  private record Route(List<BrokerData> brokers, List<QueueData> queues) {
+    List<String> listMasterAddresses() {
+      return brokers.stream().map(broker -> broker.brokerAddrs().getOrDefault(0, "")).toList();
+    }
+
+    RemotingResponse toResponse() {
+      return RemotingResponse.ofJson(
+          Map.of("brokerDatas", brokers, "queueDatas", queues, "filterServerTable", Map.of()));
+    }
+  }
+
   /**
    * mqadmin 4.x requires the rates, and 5.x shows a missing one as 0. They spell one differently.
    */
@@ -62,13 +72,14 @@ public final class RouteService {
   private final Gateway gateway;
   private final BrokerDirectory brokers;
 
-  private final BiConsumer<RemotingConnection, TopicMetadata> routeListener;
+  private final RouteListener routeListener;
 
-  /** {@code routeListener} receives each topic whose route is about to be sent on a connection. */
-  public RouteService(
-      Gateway gateway,
-      BrokerDirectory brokers,
-      BiConsumer<RemotingConnection, TopicMetadata> routeListener) {
+  /** Receives each topic whose route is about to be sent on a connection. */
+  public interface RouteListener {
+    void onRoute(RemotingConnection connection, TopicMetadata topic, List<String> masterAddresses);
+  }
+
+  public RouteService(Gateway gateway, BrokerDirectory brokers, RouteListener routeListener) {
     this.routeListener = routeListener;
     this.gateway = gateway;
     this.brokers = brokers;
@@ -115,8 +126,8 @@ public final class RouteService {
       return gateway
           .loadMetadata()
           .thenCompose(
-              metadata ->
-                  createRoute(assignQueueCount(metadata, 1), Map.of(), client, namesBroker));
+              metadata -> createRoute(assignQueueCount(metadata, 1), Map.of(), client, namesBroker))
+          .thenApply(Route::toResponse);
     }
     // A client keeps its route for 30 s, and the cached metadata may precede a finished split.
     CompletableFuture<ClusterMetadata> lookup =
@@ -149,8 +160,9 @@ public final class RouteService {
               .thenCombine(substitutions, (route, _) -> route)
               .thenApply(
                   route -> {
-                    routeListener.accept(connection, metadata.getTopic(topic));
-                    return route;
+                    routeListener.onRoute(
+                        connection, metadata.getTopic(topic), route.listMasterAddresses());
+                    return route.toResponse();
                   });
         });
   }
@@ -162,7 +174,7 @@ public final class RouteService {
     return queueCountsByGroup;
   }
 
-  private CompletableFuture<RemotingResponse> createRoute(
+  private CompletableFuture<Route> createRoute(
       Map<Integer, Integer> queueCountsByGroup,
       Map<Integer, Integer> writableCountsByGroup,
       InetSocketAddress client,
@@ -180,16 +192,7 @@ public final class RouteService {
         });
     return loadBrokers(
             queueCountsByGroup.keySet(), id -> loadRouteAddresses(id, client, namesBroker))
-        .thenApply(
-            brokerList ->
-                RemotingResponse.ofJson(
-                    Map.of(
-                        "brokerDatas",
-                        brokerList,
-                        "queueDatas",
-                        queues,
-                        "filterServerTable",
-                        Map.of())));
+        .thenApply(brokerList -> new Route(brokerList, queues));
   }
 
   private CompletableFuture<RemotingResponse> describeCluster(InetSocketAddress client) {

@@ -15,6 +15,7 @@ import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the client on one connection has declared. */
 public final class ClientSession {
+  private record RouteVersion(long layoutVersion, List<String> masterAddresses) {}
+
   private static final int MAX_CLIENT_ID_LENGTH = 1024;
 
   private final RemotingConnection connection;
@@ -32,7 +35,7 @@ public final class ClientSession {
   private final Set<String> producerGroups = new HashSet<>();
   private final long connectionId;
   private final Map<String, Map<String, Long>> subscriptionTimesByGroup = new HashMap<>();
-  private final Map<String, Long> layoutVersionsByTopic = new HashMap<>();
+  private final Map<String, RouteVersion> layoutVersionsByTopic = new HashMap<>();
   private final Map<String, String> namespacesByGroup = new HashMap<>();
   private String clientId = "";
   private long holderId = CommitOffsetsRequest.NO_HOLDER;
@@ -113,9 +116,10 @@ public final class ClientSession {
     subscriptionTimesByGroup.compute(group, (_, _) -> times.isEmpty() ? null : times);
   }
 
-  /** Returns false if the connection's previous route of {@code topic} had the same queues. */
-  boolean updateLayoutVersion(String topic, long layoutVersion) {
-    return !Objects.equals(layoutVersionsByTopic.put(topic, layoutVersion), layoutVersion);
+  /** Returns false if the connection's previous route of {@code topic} was equivalent. */
+  boolean updateLayoutVersion(String topic, long layoutVersion, List<String> masterAddresses) {
+    RouteVersion version = new RouteVersion(layoutVersion, masterAddresses);
+    return !Objects.equals(layoutVersionsByTopic.put(topic, version), version);
   }
 
   void removeUnusedLayoutVersions() {

@@ -222,8 +222,10 @@ public final class SessionRegistry {
 
   /**
    * A client takes the new queues of a route only at its next rebalance, which is requested here.
+   * So is one after a change of master, whose failure may have interrupted the previous one.
    */
-  public void recordRoute(RemotingConnection connection, TopicMetadata topic) {
+  public void recordRoute(
+      RemotingConnection connection, TopicMetadata topic, List<String> masterAddresses) {
     ClientSession session = sessions.get(connection);
     if (session == null) {
       return;
@@ -231,7 +233,7 @@ public final class SessionRegistry {
     for (ConsumerData consumer : session.getConsumers()) {
       if (consumer.subscriptionTable().containsKey(topic.name())) {
         // A notification rebalances all consumers of the client, so one suffices.
-        if (session.updateLayoutVersion(topic.name(), topic.layoutVersion())) {
+        if (session.updateLayoutVersion(topic.name(), topic.layoutVersion(), masterAddresses)) {
           gateway
               .getRuntime()
               .schedule(

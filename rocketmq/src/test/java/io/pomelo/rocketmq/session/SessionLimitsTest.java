@@ -76,7 +76,7 @@ class SessionLimitsTest {
   @Test
   void heartbeatAndRouteQueryWaitBrieflyForAMissingRetryTopic() {
     Gateway gateway = new Gateway(cluster, 0, 0, HostAddress.UNKNOWN, () -> true);
-    new RouteService(gateway, new BrokerDirectory(gateway), (_, _) -> {})
+    new RouteService(gateway, new BrokerDirectory(gateway), (_, _, _) -> {})
         .registerHandlers(dispatcher);
     EmbeddedChannel heartbeat = sendHeartbeat("stock", 0);
     EmbeddedChannel query =
