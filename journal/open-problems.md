@@ -10,7 +10,7 @@ Each has an expected-failure test, unless its file says otherwise.
 | Class | Bugs |
 |---|---|
 | Loss | [failover-loses-unshipped-dead-letter](bugs/failover-loses-unshipped-dead-letter.md), beyond 2 s of lag |
-| Wrong answer | [upgrade-conversion-reorders-timers](bugs/upgrade-conversion-reorders-timers.md), for which a fix is possible but not built; [find-omits-message-of-wrong-clock](bugs/find-omits-message-of-wrong-clock.md), before format version 5; [rejoin-revives-deleted-topic](bugs/rejoin-revives-deleted-topic.md), for subscriptions; [remoting-broadcast-lite-pull-replays-child](bugs/remoting-broadcast-lite-pull-replays-child.md), with a proof. Without a test: [3 of 8,000 timers after an interrupted rejoin](bugs/second-rejoin-duplicates-timers.md), and [cancellations beyond the log's allowance](bugs/rejoin-loses-freed-cancellations.md) |
+| Wrong answer | [upgrade-conversion-reorders-timers](bugs/upgrade-conversion-reorders-timers.md), for which a fix is possible but not built; [find-omits-message-of-wrong-clock](bugs/find-omits-message-of-wrong-clock.md), before format version 5; [rejoin-revives-deleted-topic](bugs/rejoin-revives-deleted-topic.md), for subscriptions; [remoting-broadcast-lite-pull-replays-child](bugs/remoting-broadcast-lite-pull-replays-child.md), with a proof. [rejoin-loses-freed-cancellations](bugs/rejoin-loses-freed-cancellations.md), beyond the log's allowance. Without a test: [3 of 8,000 timers after an interrupted rejoin](bugs/second-rejoin-duplicates-timers.md) |
 | Security | [grpc-signature-never-expires](bugs/grpc-signature-never-expires.md), within eight days; [remoting-broadcast-claims-other-namespace](bugs/remoting-broadcast-claims-other-namespace.md), with a seek; [security-unverified-dead-letter-reaches-any-topic](bugs/security-unverified-dead-letter-reaches-any-topic.md), without an attempt in code |
 | Late timers | [remoting-fast-clock-of-two-delays-timers](bugs/remoting-fast-clock-of-two-delays-timers.md), not attempted. Without a test: [an orderly consumer during a split's delay, and the proxy's reload](bugs/stock-timers-late-around-moves.md) |
 | Cost | [move-after-split-multiplies-index](bugs/move-after-split-multiplies-index.md), for history that is read through a former owner |
@@ -20,6 +20,7 @@ Unexplained, and possibly losses or wrong answers:
 - [Growth seed 300251](simulator-coverage.md#new-seeds-before-050): a move's copy lacks one offset, in a topic with a retention of 1 s. The new check was relaxed without a proof that the source had expired it.
 - An upgrade from 0.3.0 on saturated cores had 45 timers of an orderly Remoting consumer up to 59 s late, around its restart.
 - Two repeated cancellations during a removal's moves were refused as "no longer remembered", 12 s after the first. That preceded [a related fix](bugs/repeated-cancellation-not-found-after-moves.md).
+- One rejoin was unchecked after only 22 MB of expired log beside 123 MB of retained messages, on a budget of 256 MiB.
 - With a hung orderly listener, 102 of 288 messages were redelivered after a split and a move, in order.
 
 ## What the fixes of 0.5.0 leave
@@ -29,7 +30,7 @@ By reading, and without tests. The workarounds that docs/known-issues.md has gai
 | Area | Remaining cases and leads |
 |---|---|
 | A move that one side has lost | A promotion that lacks a move loses its timers, transactions and copied backlog. Nothing is reattached after a lost gather or two further moves. The restore's check needs a running node. A loss in the middle of a chain of sources is not probed  |
-| Rejoin and adoption | A repeated command repeats plain messages. `adopt-group` starts at the backlog, and recreates deleted topics. It searches the cluster for each moved plain message, one at a time. A topic of both regions keeps the new primary's attributes. `RECALL_ATTEMPTS` is not repeated. There is no seeded test |
+| Rejoin and adoption | A repeated command repeats plain messages. `adopt-group` starts at the backlog, and recreates deleted topics. It searches the cluster for each moved plain message, one at a time. A topic of both regions keeps the new primary's attributes, and an interruption just after a topic's creation loses them. An adoption repeats no rollback, and no commit that was consumed. `RECALL_ATTEMPTS` is not repeated. There is no seeded test |
 | Regions | A restored cluster with a standby of its own merges the original's plan, since a plan names no restore generation. A node that misses three failovers stays at `log_diverged`. The finalization's check of the standby is only in the command. A promotion of the controller begins a new lineage of backups |
 | Replacement and promotion | A lost write of `manifest.0` or `identity.0` recovers the older copy. `CatchUpThrottle`'s reset at a new restore generation has no test |
 | Object storage | A group's first use of a `file:` store cannot tell an unmounted volume. A backup in a directory keeps its objects for `--keep-history` only. A restored cluster's hold starts at its first leader. Deletion waits for no replaced node, and no minority of the standby |
@@ -127,7 +128,8 @@ by a group that has served a removed broker; no object is deleted while a member
 - **The rolling upgrade from 0.4.0** passed on e4bba088, and needs a run on the final code. So does the history of both regions with a restore, whose harness is not in the repository.
 - **Not run at the limits:** the highest rate within limits, `benchmarks/disk-latency` beside [the ceiling](disk-stalls.md), ten times the timers, a hot key, thousands of connections, a move at peak, and stock clients with TLS.
   [Goodput under overload](runs-0.5.md#at-the-limits) may have fallen by a tenth.
-- **Not tested independently:** the restore of one side of a move, faults during the controller's move, topic changes while a group is down, and the proxy's reload.
+- **Not tested independently:** the restore of one side of a move, faults during the controller's move, topic changes while a group is down, and the proxy's reload. Nor were the last four fixes: [held commits](bugs/adoption-omits-held-commits.md), [another retention](bugs/adoption-drops-expired-backlog.md), [an old leader's refusal](bugs/old-leader-delays-each-dead-letter.md) and [the rebalance after a master's death](bugs/remoting-master-death-interrupts-rebalance.md).
+  Each round of testing `adopt-group` found a new bug, and two were caused by the preceding fix.
 - **Failing tests for fixes.** The rejoin's moved history, promotion and rebuild have only reproducers and `LogForkTest`. A new leader's limit on its commit position, and several clock paths, have no test of their own.
   No test was seen to fail without [the TLS fix](bugs/archive-interrupted-upload-overflows-stack.md), [the one-pass capture](checkpoint-capture.md), [the unstarted queue's count](bugs/growth-move-counts-from-negative-offset.md), `restartIfRecreated` or [the signatures' clock](bugs/grpc-fast-clock-expires-signatures.md).
 - **Expected-failure tests** for the cases above that have none, among them the slow leader, which [half a core did not reproduce](runs-0.5.md#at-the-limits).

@@ -122,3 +122,7 @@ Awaitility's `ignoreException` matches no subclass. So `GrowthRun.retryCall` doe
 | e4bba088 | `AclTest` | It set a property that Netty reads once, so it failed if an earlier class in its JVM had loaded that. The build now sets it |
 | | `SendHistoryTest` | It waited for four failed calls during one pause, and only three failed. By inference, the client had left the paused leader. It now repeats the pause until four have failed |
 | 22466dd1 | `AclTest` of the 4.x client | That module shares the source, and lacked the property. It has it now, and its 98 tests then ran alone without a failure. All other steps of that run passed |
+| bba16377 | None, on the CI machine | |
+| cef303b5, on a saturated machine | `DeterminismTest` | Its 5 minutes, at a load average of 119 |
+| | `RejoinOutcomeTest` | A new case did not wait for the copy of moved history. It now moves a backlog |
+| | `LeaderFailureTest` | [A bug](bugs/remoting-master-death-interrupts-rebalance.md) |

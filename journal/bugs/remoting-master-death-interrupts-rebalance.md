@@ -6,4 +6,4 @@
 - **Fix:** A node tells a consumer to rebalance when it sends it a route with another master, as it already did for [new queues](remoting-new-queues-wait-for-rebalance.md).
 - **Limit:** By reading, the name server's connection must have heartbeats, and with stable addresses the route does not change.
 - **Cost:** One more rebalance for each topic and change of master.
-- **Test:** None yet. Simulated nodes report no RocketMQ address, so their routes never change the master.
+- **Test:** `MasterChangeTest`, which failed without the fix. It checks the notification, and not the stock client's race. A first version in the simulator could not pass, since its nodes report no RocketMQ address.

@@ -291,13 +291,25 @@ class RejoinOutcomeTest {
     }
   }
 
+  @Test
+  @ExpectedFailure(bug = "rejoin-loses-freed-cancellations", message = "timers after the rejoin")
+  void timerStaysCancelledIfTheUnshippedLogIsIncomplete() throws Exception {
+    rejoinIncompleteLogAfter(_ -> {});
+
+    try (PomeloClient client = openClient(second)) {
+      assertThat(listTimers(client.newAdminClient())).as("timers after the rejoin").isEmpty();
+    }
+  }
+
   private JsonNode rejoinIncompleteLogAfter(Consumer<AdminClient> change) throws Exception {
     startPrimary(1);
     runOnServers(first.getServers(), "topic create images --retention 1s").parseJson();
     try (PomeloClient client = openClient(first);
         Producer producer = client.newProducer()) {
       client.newConsumer("reports").topics("orders").start(_ -> {}).close();
+      String handle = producer.send(createTimer("cancelled")).getTimerHandle().orElseThrow();
       addAndStopStandby();
+      producer.cancelTimer(handle);
       byte[] body = new byte[1 << 20];
       new Random(1).nextBytes(body);
       // That is the whole disk budget, so the start of the log must be freed.
