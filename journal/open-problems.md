@@ -9,7 +9,7 @@ Each has an expected-failure test, unless its file says otherwise.
 
 | Class | Bugs |
 |---|---|
-| Loss | [failover-loses-unshipped-dead-letter](bugs/failover-loses-unshipped-dead-letter.md), beyond 2 s of lag |
+| Loss | [adoption-drops-expired-backlog](bugs/adoption-drops-expired-backlog.md), for fired timers of a topic without subscriptions; its file has a small fix to try. [failover-loses-unshipped-dead-letter](bugs/failover-loses-unshipped-dead-letter.md), beyond 2 s of lag |
 | Wrong answer | [upgrade-conversion-reorders-timers](bugs/upgrade-conversion-reorders-timers.md), for which a fix is possible but not built; [find-omits-message-of-wrong-clock](bugs/find-omits-message-of-wrong-clock.md), before format version 5; [rejoin-revives-deleted-topic](bugs/rejoin-revives-deleted-topic.md), for subscriptions; [remoting-broadcast-lite-pull-replays-child](bugs/remoting-broadcast-lite-pull-replays-child.md), with a proof. [rejoin-loses-freed-cancellations](bugs/rejoin-loses-freed-cancellations.md), beyond the log's allowance. Without a test: [3 of 8,000 timers after an interrupted rejoin](bugs/second-rejoin-duplicates-timers.md) |
 | Security | [grpc-signature-never-expires](bugs/grpc-signature-never-expires.md), within eight days; [remoting-broadcast-claims-other-namespace](bugs/remoting-broadcast-claims-other-namespace.md), with a seek; [security-unverified-dead-letter-reaches-any-topic](bugs/security-unverified-dead-letter-reaches-any-topic.md), without an attempt in code |
 | Late timers | [remoting-fast-clock-of-two-delays-timers](bugs/remoting-fast-clock-of-two-delays-timers.md), not attempted. Without a test: [an orderly consumer during a split's delay, and the proxy's reload](bugs/stock-timers-late-around-moves.md) |
@@ -128,7 +128,7 @@ by a group that has served a removed broker; no object is deleted while a member
 - **The rolling upgrade from 0.4.0** passed on e4bba088, and needs a run on the final code. So does the history of both regions with a restore, whose harness is not in the repository.
 - **Not run at the limits:** the highest rate within limits, `benchmarks/disk-latency` beside [the ceiling](disk-stalls.md), ten times the timers, a hot key, thousands of connections, a move at peak, and stock clients with TLS.
   [Goodput under overload](runs-0.5.md#at-the-limits) may have fallen by a tenth.
-- **Not tested independently:** the restore of one side of a move, faults during the controller's move, topic changes while a group is down, and the proxy's reload. Nor were the last four fixes: [held commits](bugs/adoption-omits-held-commits.md), [another retention](bugs/adoption-drops-expired-backlog.md), [an old leader's refusal](bugs/old-leader-delays-each-dead-letter.md) and [the rebalance after a master's death](bugs/remoting-master-death-interrupts-rebalance.md).
+- **Not tested independently:** the restore of one side of a move, faults during the controller's move, topic changes while a group is down, and the proxy's reload. Nor were the last four fixes, beyond their finders' scripts: [held commits](bugs/adoption-omits-held-commits.md), [another retention](bugs/adoption-drops-expired-backlog.md), [an old leader's refusal](bugs/old-leader-delays-each-dead-letter.md) and [the rebalance after a master's death](bugs/remoting-master-death-interrupts-rebalance.md).
   Each round of testing `adopt-group` found a new bug, and two were caused by the preceding fix.
 - **Failing tests for fixes.** The rejoin's moved history, promotion and rebuild have only reproducers and `LogForkTest`. A new leader's limit on its commit position, and several clock paths, have no test of their own.
   No test was seen to fail without [the TLS fix](bugs/archive-interrupted-upload-overflows-stack.md), [the one-pass capture](checkpoint-capture.md), [the unstarted queue's count](bugs/growth-move-counts-from-negative-offset.md), `restartIfRecreated` or [the signatures' clock](bugs/grpc-fast-clock-expires-signatures.md).

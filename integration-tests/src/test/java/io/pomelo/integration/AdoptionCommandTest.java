@@ -14,6 +14,7 @@ import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.layout.FreePorts;
@@ -223,6 +224,17 @@ class AdoptionCommandTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void backlogThatOnlyTheClusterHasExpiredIsSent(boolean hasSubscription) throws Exception {
+    checkExpiredBacklog(hasSubscription, "1d");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "adoption-drops-expired-backlog", message = "keys with the body timer")
+  void expiredTimersAreSentAlthoughTheRetentionIsEqualAgain() throws Exception {
+    checkExpiredBacklog(/* hasSubscription= */ false, "3d");
+  }
+
+  private void checkExpiredBacklog(boolean hasSubscription, String finalRetention)
+      throws Exception {
     admin.createTopic(TIMER_TOPIC, 4);
     try (Producer producer = client.newProducer()) {
       for (int index = 0; index < KEY_COUNT; index++) {
@@ -252,7 +264,7 @@ class AdoptionCommandTest {
     startAllNodes();
     setRetention("1s");
     awaitAssertion(() -> assertThat(findMessages(TIMER_TOPIC)).isEmpty());
-    setRetention("1d");
+    setRetention(finalRetention);
 
     adoptGroup();
 
