@@ -321,7 +321,10 @@ class AuthorizationTest {
         assertThat(unprivileged.sendRequest(type, body))
             .as("%s", type)
             .isEqualTo(PERMISSION_DENIED);
-        if (!itemizedTypes.contains(type)) {
+        if (type == FrameType.GET_STANDBY_END) {
+          // It names no resource, and every consumer needs it.
+          assertThat(other.sendRequest(type, body)).isEqualTo(ErrorCode.NONE);
+        } else if (!itemizedTypes.contains(type)) {
           assertThat(other.sendRequest(type, body)).as("%s", type).isEqualTo(PERMISSION_DENIED);
         }
       }
