@@ -136,7 +136,7 @@ by a group that has served a removed broker; no object is deleted while a member
 - **[The leads of 0.4.0](unconfirmed-leads.md)** include many that were not tried.
 - **Causes.** Unknown: the set-up of the Remoting `StandbyRegionTest`, and growth seeds 102703 and 200227.
   Only inferred: `SendHistoryTest`, the violations of two `timer-burst` runs, `SealConversionLoadTest`, `ArchivedTopicTest`, `GrowthLoadTest`, `SelfHealingTest`, `SplitTimerTest`, `StandbyCommandTest`, `SubscriptionHistoryTest`, the exhausted ports, and seeds 112, 101015 and 101143.
-- **[Weaker tests](test-changes.md#changes-for-050)** are not all restored, and three changes lack a second reader.
+- **[Weaker tests](test-changes.md#changes-for-050)** are not all restored. The simulator's `OffsetHistory` matters most.
 - **Duplicated code:** the set-ups of the rejoin's tests.
 - **Journal files with options and their numbers** for `split-delay`, `spare-reuse` and the limits on requests in large clusters. Each has only a section or a bug's file, and one option was built.
 

@@ -612,7 +612,7 @@ Each test failed once in the suite, at e465c78f or 92c36efd.
 
 ## Changes for 0.5.0
 
-These are the present verdicts on the changes from 416b3305 to 28dcb052, and on those of the previous section. Models that wrote none of them
+These are the present verdicts on the changes from 416b3305 to 437a6d1f, and on those of the previous section. Models that wrote none of them
 read each hunk that removes a line from a test, the simulator or a benchmark script. A changed file that is not named here or under
 [the reading up to 6edbe34a](#second-reading-of-the-changes-since-416b3305) is as strict or stricter: it follows a signature, shares a set-up, gains assertions or loses an `@ExpectedFailure`.
 
@@ -620,7 +620,10 @@ read each hunk that removes a line from a test, the simulator or a benchmark scr
 |---|---|
 | `SealConversionLoadTest`'s first wait, `ArchivedTopicTest`'s wait for the lag, the repeated lock requests of `OffsetSequenceTest` and `RequestSequenceTest` | **Weaker, and not restored.** Each former form failed by chance |
 | Simulator: P4 behind an archived backlog (seed 400035) | It was weaker, and is reverted |
-| `MoveSizeLimitTest#archiveCountsNoMovedRecord`, `CredentialRevocationTest`'s handle file, the simulator's new `OffsetHistory` | **No second reader yet.** The first required a positive size of archived copies, which [was a bug](bugs/departed-shard-trims-archived-topic.md), and now requires 0. The last accepts any absent entry of a copy |
+| Simulator: the new `OffsetHistory` | **Weaker than its first form, and not restored.** It accepts any absent entry of a copy, so it cannot notice a copy that loses a message. Exempt only what the source has expired |
+| `RejoinOutcomeTest`: a move that only its target has shipped | Narrower than its first form: it moves a backlog, and no longer history |
+| `MoveSizeLimitTest`, `AuthorizationTest`, `CredentialRevocationTest` | As strict. The first requires 0 bytes for archived copies, where a positive size [was a bug](bugs/departed-shard-trims-archived-topic.md). The second lets a consumer send the new `GET_STANDBY_END` |
+| The history check's `upgrade` | It upgrades a second native consumer before the finalization, so none of 0.3.0 runs after that. Not run |
 | Simulator: `BrokerAudit` | Weaker by one case: it accepts a `LogRangeException` from a node that has stopped since the read began |
 | `PartialSubscriptionScenarioTest`: a missed deletion | Narrower. It stops three nodes instead of two; the former fault has its own test, for [a bug](bugs/partial-deletion-keeps-old-progress.md) |
 | `PendingOperationTest` | Narrower: one queue in one group replaces four in two, because the former sequence is now refused |

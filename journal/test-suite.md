@@ -126,3 +126,4 @@ Awaitility's `ignoreException` matches no subclass. So `GrowthRun.retryCall` doe
 | cef303b5, on a saturated machine | `DeterminismTest` | Its 5 minutes, at a load average of 119 |
 | | `RejoinOutcomeTest` | A new case did not wait for the copy of moved history. It now moves a backlog |
 | | `LeaderFailureTest` | [A bug](bugs/remoting-master-death-interrupts-rebalance.md) |
+| 1b03a65d | `AuthorizationTest` | It expected a refusal of the new `GET_STANDBY_END` to every consumer. All other steps passed, in 31 minutes |
