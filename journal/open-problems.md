@@ -120,7 +120,8 @@ by a group that has served a removed broker; no object is deleted while a member
 
 ## Due
 
-- **CI.** [The full runs](test-suite.md#full-runs-of-050) have the state. `DeterminismTest` and `PurgeCrashTest` exceed their 5 minutes at a load average above 100.
+- **`.ci/run` has no pass on the final code.** [Its last full run](test-suite.md#full-runs-of-050) had one failure, since corrected. A run of 437a6d1f had none until it was stopped, before the end of `cli`, the latency tests and the package.
+  `LeaderFailureTest`'s race has a fix, which was not tried against that race itself. `DeterminismTest` and `PurgeCrashTest` exceed their 5 minutes at a load average above 100.
 - **Seeds.** About 500 new ones have run, of 2,000 and then 5,000.
 - **The reproducers of 0.4.0** last ran together on 864b6025, where 59 of 80 passed. The others are reported to pass singly, except the conversion's timers, and four that reject a fix:
   the old client on another broker's queue parses a table as JSON, the stale metadata needs `spare-reuse=any-group`, the rejoin beside a lost group needs `--abandon-groups`, and a split beside a consumer of 0.3.0 is now refused.
@@ -132,6 +133,8 @@ by a group that has served a removed broker; no object is deleted while a member
   Each round of testing `adopt-group` found a new bug, and two were caused by the preceding fix.
 - **Failing tests for fixes.** The rejoin's moved history, promotion and rebuild have only reproducers and `LogForkTest`. A new leader's limit on its commit position, and several clock paths, have no test of their own.
   No test was seen to fail without [the TLS fix](bugs/archive-interrupted-upload-overflows-stack.md), [the one-pass capture](checkpoint-capture.md), [the unstarted queue's count](bugs/growth-move-counts-from-negative-offset.md), `restartIfRecreated` or [the signatures' clock](bugs/grpc-fast-clock-expires-signatures.md).
+- **Fixes that lack a part of their check.** Seen to pass only with the fix: `OutdatedSpareHealthTest`, the new cases of `SearchClockScenarioTest`, and the drained group's final test. The fixes of the leads, except those that an independent run covered, and of the console have no reproducer.
+- **The README** names the worst open bugs. Lesser ones are only in docs/known-issues.md, and the unexplained cases and those known by reading only in this file.
 - **Expected-failure tests** for the cases above that have none, among them the slow leader, which [half a core did not reproduce](runs-0.5.md#at-the-limits).
 - **[The leads of 0.4.0](unconfirmed-leads.md)** include many that were not tried.
 - **Causes.** Unknown: the set-up of the Remoting `StandbyRegionTest`, and growth seeds 102703 and 200227.

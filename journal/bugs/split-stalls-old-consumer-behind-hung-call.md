@@ -1,6 +1,7 @@
 # After a split, one hanging call of a consumer of 0.3.0 stops all keys of the queue
 
 - **Found by:** An independent model that tested the upgrade from 0.3.0.
+- **Reported as:** `growth-split-stalls-old-consumer-behind-hung-call`.
 - **Symptom:** No child of the split had an owner until the call returned.
 - **Cause:** A split replaces an assignment by a lease of all keys. A client of 0.3.0 never narrows it, and releases it only after its last call.
 - **Fix:** A group refuses the reservation of a split while the topic has such a member, and names its consumer group. `topic alter` fails, and a rebalance waits.
